@@ -68,6 +68,7 @@ pub(super) struct Peer {
     pub owed_repairs: DotSet,
     pub is_gateway: bool,
     pub is_unsubscribed: bool,
+    pub is_relay_paused: bool,
     pub is_synced: bool,
     /// The number of its claim, until this side has confirmed it.
     pub unconfirmed_claim_number: Option<u32>,

@@ -63,6 +63,7 @@ pub(super) struct Components {
     serving_idle_since_ms: Option<u64>,
     /// What the peer and the replica have been told.
     is_unsubscribed: bool,
+    is_relay_paused: bool,
     has_sent_synced: bool,
     download: Option<Download>,
     /// The wall time of the last `Met`, and the number of names that the peer had then.
@@ -92,6 +93,7 @@ impl Components {
             is_serving_only: false,
             serving_idle_since_ms: None,
             is_unsubscribed: false,
+            is_relay_paused: false,
             has_sent_synced: false,
             download: None,
             last_meeting: None,
@@ -129,7 +131,7 @@ impl Components {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
                 (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
-                (self.is_unsubscribed, self.unsent_requests) = (false, None);
+                (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
             }
             // The dialer has sent it before it learned of the rejection.
             _ if !self.opening.has_sets => {}
@@ -209,6 +211,7 @@ impl Components {
             }
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
+            Message::RelayPaused(is_paused) => peer.is_relay_paused = is_paused,
             Message::Push(push) => self.announce.receive_push(&push, inputs, channel)?,
             Message::Receipt(bytes) => {
                 let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?;
@@ -391,6 +394,10 @@ impl Components {
         if std::mem::replace(&mut self.is_unsubscribed, is_standby) != is_standby {
             peer.news_count += u64::from(!is_standby);
             channel.send(Message::Subscribed(!is_standby));
+        }
+        let is_paused = self.opening.has_offered_relay && !inputs.is_relaying();
+        if std::mem::replace(&mut self.is_relay_paused, is_paused) != is_paused {
+            channel.send(Message::RelayPaused(is_paused));
         }
         Ok(())
     }

@@ -15,6 +15,8 @@ const BASELINE_INTERVAL_MS: u64 = 600_000;
 pub(super) struct Opening {
     /// Whether the set tables have started: on the dialer from its proposal on, and on the listener once it accepts.
     pub has_sets: bool,
+    /// The `relay` of this side's `Hello`.
+    pub has_offered_relay: bool,
     /// On the dialer, until the listener has shown that it accepts.
     proposer: Option<Proposer>,
     next_baseline_ms: u64,
@@ -51,7 +53,11 @@ impl Opening {
             channel.link.record_class(true);
             channel.send(Message::LinkMeasured { is_uplink: true });
         }
-        Self { remembered_round_trip_ms: remembered_ms, ..Self::default() }
+        Self {
+            has_offered_relay: inputs.is_relaying(),
+            remembered_round_trip_ms: remembered_ms,
+            ..Self::default()
+        }
     }
 
     pub fn receive_hello(hello: Hello, peer: &mut Peer, channel: &mut Channel) {

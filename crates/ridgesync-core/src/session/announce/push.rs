@@ -103,7 +103,8 @@ impl Pushes {
         if unknown.count_dots() > MAX_INSPECTED_COUNT {
             return Ok(Some(Urgency::Boards));
         }
-        let takes_history = peer.is_relaying()
+        let takes_relay_data = peer.is_relaying() && !peer.is_relay_paused;
+        let takes_history = takes_relay_data
             && (!channel.link.is_uplink() || peer.hello.as_ref().is_some_and(|hello| hello.is_courier));
         let filter =
             if config.is_peer_archive { BoardFilter::All } else { BoardFilter::new(&peer.subscribed_boards) };
@@ -116,7 +117,7 @@ impl Pushes {
         store.scan_dots(&unknown, &mut |entry| {
             if filter.is_touched_by(entry) || config.is_peer_archive {
                 add_wanted(entry, Urgency::Boards);
-            } else if takes_history || (peer.is_relaying() && !state.archived.contains(entry.dot)) {
+            } else if takes_history || (takes_relay_data && !state.archived.contains(entry.dot)) {
                 add_wanted(entry, Urgency::Relay);
             } else {
                 urgency = urgency.or(Some(Urgency::Background));

@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 32;
+const MESSAGE_KIND_COUNT: u64 = 33;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -96,6 +96,8 @@ pub(super) enum Message {
     },
     /// A cut that an archive has shown. It precedes the `End` of a response while a stamp is ahead of the sender's clock.
     RepairedCut(SetRef<DotSet>),
+    /// Whether the sender takes no pushed relay data in spite of [`Hello::relay`], as above its quota.
+    RelayPaused(bool),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -174,6 +174,7 @@ fn list_messages() -> Vec<Message> {
         Message::TabletRefillRequest(RefillRequest { archive: device, time_s: 9, dots: SetRef::default() }),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
         Message::RepairedCut(refer(1)),
+        Message::RelayPaused(true),
     ]
 }
 
