@@ -21,7 +21,9 @@ complete_join(courier, archive, own_board)
 
 
 def count_uplink_bytes():
-    return sum(link["bytes_received"] for link in courier.get_status()["links"] if link["is_uplink"])
+    """The quota counts both directions."""
+    links = courier.get_status()["links"]
+    return sum(link["bytes_received"] + link["bytes_sent"] for link in links if link["is_uplink"])
 
 
 complete_meeting(courier, archive, metered=True, live=not IS_CONTROL)
@@ -39,5 +41,5 @@ fleet.close()
 added_bytes = byte_counts[1] - byte_counts[0]
 check_condition(
     added_bytes < 20_000,
-    f"the uplink had carried {byte_counts[0]} bytes with a quota of {QUOTA_BYTES}, and downloaded {added_bytes} more",
+    f"the uplink had carried {byte_counts[0]} bytes with a quota of {QUOTA_BYTES}, and then {added_bytes} more",
 )
