@@ -178,7 +178,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [database-removed-while-running](bug-database-removed-while-running.md) | K55: a database that was removed under a running node was not rebuilt |
 | [silent-first-address](bug-silent-first-address.md) | K56: a peer's second address was never tried if the first was silent |
 | [boardless-tablet-cannot-join](bug-boardless-tablet-cannot-join.md) | K57: A tablet that had never shown a board could not join from a holder that was one edit behind |
-| [join-overtaken-by-catch-ups](bug-join-overtaken-by-catch-ups.md) | K58: A join through a courier never ended while the joiner's own board was always fresher |
+| [join-overtaken-by-catch-ups](bug-join-overtaken-by-catch-ups.md) | K58, open: a join through a courier never ends while the joiner's own board is always fresher |
 | [rejoin-blocked-by-created-board](bug-rejoin-blocked-by-created-board.md) | K59: after a rebuild, a board that the tablet had created blocked the join of its crew's board |
 | [standby-ignores-silent-archive](bug-standby-ignores-silent-archive.md) | K60: a standby archive did not take over from a silent one for 155 s |
 | [slow-catch-up-hides-crew-edits](bug-slow-catch-up-hides-crew-edits.md) | K61: One conflict in a slow catch-up hid a crew mate's live edits |
@@ -240,17 +240,24 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
-| [blocked-join-hides-gap-of-rebase](bug-blocked-join-hides-gap-of-rebase.md) | Open: a blocked join keeps a rebase from asking for a board's history |
+| [bad-sector-in-token-blocks-start](bug-bad-sector-in-token-blocks-start.md) | A bad sector in `api-token` failed every start |
+| [blocked-join-hides-gap-of-rebase](bug-blocked-join-hides-gap-of-rebase.md) | A blocked join kept a rebase from asking for a board's history |
+| [board-mirror-fills-disk](bug-board-mirror-fills-disk.md) | The board mirror filled a tablet's disk, and writes were refused for good |
 | [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
 | [catch-up-adds-foreign-dependency](bug-catch-up-adds-foreign-dependency.md) | A catch-up made a tablet's next edit wait for a transaction on a board that it never stored |
 | [chains-outside-conditions](bug-chains-outside-conditions.md) | Open: some chains of meetings deliver nothing |
 | [checks-miss-data-loss](bug-checks-miss-data-loss.md) | The model test, the simulator and the audit passed a release that loses data |
 | [closed-http-1-0-request-continues](bug-closed-http-1-0-request-continues.md) | Closing an HTTP/1.0 connection did not cancel its request |
+| [commit-file-with-repeated-key](bug-commit-file-with-repeated-key.md) | `commit` ignored the first of two equal keys |
+| [complete-meeting-leaves-steps-unapplied](bug-complete-meeting-leaves-steps-unapplied.md) | After a complete meeting with the archive, a tablet held back all that it had downloaded |
 | [conflict-lists-differ](bug-conflict-lists-differ.md) | Devices with the same transactions listed different lost moves |
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
+| [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
+| [cut-snapshot-blocks-join-from-log](bug-cut-snapshot-blocks-join-from-log.md) | A partial snapshot kept a tablet from joining a board from its log |
+| [damage-on-full-disk-shows-older-state](bug-damage-on-full-disk-shows-older-state.md) | Open: a tablet that is damaged after a full disk can show an older state |
 | [damaged-authority-enrolls-foreign-device](bug-damaged-authority-enrolls-foreign-device.md) | A damaged `authority.pem` enrolled devices in another fleet |
 | [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
 | [damaged-entry-fails-meeting-report](bug-damaged-entry-fails-meeting-report.md) | A damaged held-back entry turned a finished meeting into `storage_failed` |
@@ -271,25 +278,40 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [failed-read-erases-link-counts](bug-failed-read-erases-link-counts.md) | One failed read erased the day's link counts |
 | [failed-read-omits-holder](bug-failed-read-omits-holder.md) | One failed read left a holder out of the answer |
 | [failed-revocation-is-listed-as-revoked](bug-failed-revocation-is-listed-as-revoked.md) | A refused revocation was listed as revoked |
+| [false-successor-after-repair](bug-false-successor-after-repair.md) | A task of 0.3.0 was taken for a namesake of itself, and showed an overwritten value |
 | [finite-stream-truncated](bug-finite-stream-truncated.md) | A shutdown ended a finite change stream as if it were complete |
 | [full-disk-drops-custody-after-rebuild](bug-full-disk-drops-custody-after-rebuild.md) | After a rebuild, a full disk deleted the last copy of an entry in custody |
+| [full-disk-never-trims-mirror](bug-full-disk-never-trims-mirror.md) | A tablet whose own writes had filled its disk refused writes for good, also after uploading them |
+| [full-neighborhood-refuses-join](bug-full-neighborhood-refuses-join.md) | Open: a relay that knows 250,000 boards of other tablets can refuse a join request |
 | [full-tablet-cannot-upload](bug-full-tablet-cannot-upload.md) | The saved edits of a tablet with a full disk did not leave it |
 | [full-tablet-serves-revoked-device](bug-full-tablet-serves-revoked-device.md) | A tablet without free space kept serving a revoked device |
 | [full-tablet-with-new-board-hangs-meeting](bug-full-tablet-with-new-board-hangs-meeting.md) | A meeting with a full tablet hung if the peer asked for its new board |
 | [full-tablets-never-resume-session](bug-full-tablets-never-resume-session.md) | A first fix of uploads from a full disk left the session of two full tablets open forever |
 | [future-board-age](bug-future-board-age.md) | A stored board age that was ahead of the clock made stale boards look current |
 | [gateway-never-compensates](bug-gateway-never-compensates.md) | A restored tablet that had become a gateway never compensated a repeated request |
+| [gateway-without-archive-blocks-join](bug-gateway-without-archive-blocks-join.md) | A gateway that had lost its uplink blocked a new tablet's join |
 | [heads-from-0-4-lose-dependency](bug-heads-from-0-4-lose-dependency.md) | An upgraded tablet took over a dependency loss and wrong stamps from a peer of release 0.4.0 |
 | [history-gives-up-after-200-changes](bug-history-gives-up-after-200-changes.md) | History left a loss undetermined after 200 reads instead of 1,200 |
 | [history-lists-internal-writes](bug-history-lists-internal-writes.md) | History listed writes that no client had sent |
 | [history-lists-unrelated-item](bug-history-lists-unrelated-item.md) | History merged two items with one id |
+| [history-omits-merged-create-of-moved-task](bug-history-omits-merged-create-of-moved-task.md) | History lacked the edits on the board where a task was created and moved in one transaction |
 | [history-pages-hide-losses](bug-history-pages-hide-losses.md) | A page of history missed losses to writes outside it |
-| [holder-and-archive-restored-within-days](bug-holder-and-archive-restored-within-days.md) | Open: an archive's own entry is lost if its holder and the only archive lose their disks within 14 days |
+| [holder-and-archive-restored-within-days](bug-holder-and-archive-restored-within-days.md) | An archive's own entry was lost if its holder and the only archive lost their disks within 14 days |
 | [import-accepts-rounded-identifier](bug-import-accepts-rounded-identifier.md) | An import stored a rounded id without an error |
 | [import-before-sync-overwrites-edits](bug-import-before-sync-overwrites-edits.md) | An import on a device that had not received an item overwrote its edits |
+| [import-doubles-added-counter](bug-import-doubles-added-counter.md) | An import counted a tablet's additions twice |
+| [import-on-0-4-archive-overwrites-edits](bug-import-on-0-4-archive-overwrites-edits.md) | The new command imported through a lagging archive of 0.4.0, and overwrote an edit |
 | [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
 | [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
+| [import-pairs-left-board-with-namesake](bug-import-pairs-left-board-with-namesake.md) | A tablet refused a file with the namesake of a closed board that it had imported |
+| [import-takes-id-of-existing-item](bug-import-takes-id-of-existing-item.md) | An imported row took the id of a task that had been moved to its board |
 | [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |
+| [join-before-name-keeps-board-nameless](bug-join-before-name-keeps-board-nameless.md) | A board that was joined before the archive had its name stayed nameless |
+| [join-beyond-hop-limit](bug-join-beyond-hop-limit.md) | A join through more than 16 relays never ended |
+| [join-by-name-check-undoes-join](bug-join-by-name-check-undoes-join.md) | The check of a join by name undid correct joins |
+| [join-by-name-drops-downloaded-board](bug-join-by-name-drops-downloaded-board.md) | A join by name left the board that it had just downloaded |
+| [join-by-name-misses-renamed-namesake](bug-join-by-name-misses-renamed-namesake.md) | A join by name chose a closed board, although its replacement had taken the name |
+| [join-from-log-loses-board-name](bug-join-from-log-loses-board-name.md) | A board that was joined from the log had no name |
 | [join-leaves-relay-budget-full](bug-join-leaves-relay-budget-full.md) | The entries of a joined board stayed counted as relay data |
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
@@ -299,33 +321,43 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
 | [lagging-archive-resets-lost-transfer-count](bug-lagging-archive-resets-lost-transfer-count.md) | A lagging archive made an overtaken state transfer start over in every window |
 | [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
+| [last-change-misses-later-import](bug-last-change-misses-later-import.md) | `last_change` named a move, although a later import had added a field |
 | [last-upload-unconfirmed](bug-last-upload-unconfirmed.md) | A complete meeting with an archive could end before the upload was confirmed as archived |
-| [late-edit-overwrites-separated-namesake](bug-late-edit-overwrites-separated-namesake.md) | Open: a late edit of a separated task of 0.3.0 overwrites its namesake |
+| [late-edit-overwrites-separated-namesake](bug-late-edit-overwrites-separated-namesake.md) | A late edit of a separated task of 0.3.0 overwrote its namesake |
 | [late-move-waits-for-expired-value](bug-late-move-waits-for-expired-value.md) | Open: a late move or create that beats an expired delete needs an archive |
 | [leader-never-subscribes-later-mate](bug-leader-never-subscribes-later-mate.md) | A leader did not subscribe to the boards of a crew mate that connected after its uplink |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
 | [literal-suffix-hides-item](bug-literal-suffix-hides-item.md) | An item that was created with the text of a suffixed id hid the suffixed item |
 | [live-session-forgets-neighbors](bug-live-session-forgets-neighbors.md) | In a live session of many days, a relay forgot the boards of its peer's neighbors |
 | [live-tablet-ignores-carried-snapshot](bug-live-tablet-ignores-carried-snapshot.md) | A stale tablet ignored the snapshot that its live crew mate had fetched for it |
+| [live-uplink-ignores-quota](bug-live-uplink-ignores-quota.md) | A live uplink carried relay data without bound after its quota |
 | [log-uses-up-reserve](bug-log-uses-up-reserve.md) | The write-ahead log took the whole reserve, and every later write was refused |
-| [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days can make an earlier edit win (open) |
+| [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days made an earlier edit win (open above 31 days) |
+| [lost-log-holds-back-later-edits](bug-lost-log-holds-back-later-edits.md) | Open: a tablet that has lost its log shows a transaction that it cannot pass on |
+| [lost-move-has-outdated-winner](bug-lost-move-has-outdated-winner.md) | A tablet listed a lost move with an outdated winner |
 | [lost-move-has-title-of-namesake](bug-lost-move-has-title-of-namesake.md) | A lost move had the title of another task with its id |
 | [lost-move-of-new-task-has-no-cause](bug-lost-move-of-new-task-has-no-cause.md) | A lost move had no cause if its transaction had also created the task |
 | [lost-move-of-suffixed-task-has-no-cause](bug-lost-move-of-suffixed-task-has-no-cause.md) | A lost move had no cause if its task had a suffix |
+| [meeting-with-reset-clock-empties-relay](bug-meeting-with-reset-clock-empties-relay.md) | A relay that had a meeting under a reset clock lost its history at the correction |
 | [move-after-repair-destroys-twin](bug-move-after-repair-destroys-twin.md) | A move to a board that a namesake had left in a conflict destroyed that task |
 | [move-before-winning-delete](bug-move-before-winning-delete.md) | A move that led to the winning delete was listed as superseded |
 | [move-revives-substitute](bug-move-revives-substitute.md) | A move brought back the substitutes for reissued values |
 | [neighbors-taken-as-known](bug-neighbors-taken-as-known.md) | After a restart, a tablet did not tell its peers of its neighbors' boards |
 | [new-board-discards-staged-transfer](bug-new-board-discards-staged-transfer.md) | Creating a board discarded a staged state transfer |
+| [new-tablet-cannot-join-through-lagging-relay](bug-new-tablet-cannot-join-through-lagging-relay.md) | A new tablet could not join through a relay that was behind the holder |
+| [no-coalescing-takes-snapshots-of-mate](bug-no-coalescing-takes-snapshots-of-mate.md) | Open: with `--no-coalescing`, a crew mate's snapshots replace transactions whose ids an archive still has |
 | [no-coalescing-waits-four-days](bug-no-coalescing-waits-four-days.md) | With `--no-coalescing`, a tablet took a crew mate's snapshots only after four days |
 | [one-pause-makes-an-uplink](bug-one-pause-makes-an-uplink.md) | One pause of a neighbor made a local link an uplink |
-| [open-join-hides-crew-edits](bug-open-join-hides-crew-edits.md) | Open: a join that was overtaken twice hides a crew mate's edits |
+| [open-join-hides-crew-edits](bug-open-join-hides-crew-edits.md) | A join that was overtaken twice hid a crew mate's edits |
 | [oversized-entry-blocks-relay](bug-oversized-entry-blocks-relay.md) | A transaction above a relay's budget kept out unrelated edits |
 | [oversized-item-cannot-be-imported](bug-oversized-item-cannot-be-imported.md) | An export with an item above the size limit cannot be imported |
 | [rebase-and-overtaken-join-wait-for-each-other](bug-rebase-and-overtaken-join-wait-for-each-other.md) | A rebase and an overtaken join waited for each other |
 | [rebuild-discards-intact-boards](bug-rebuild-discards-intact-boards.md) | A rebuild discarded boards that the running node had intact |
 | [rebuild-in-memory-never-frees-damaged-store](bug-rebuild-in-memory-never-frees-damaged-store.md) | A rebuild in memory never freed the damaged store |
+| [rebuild-needs-free-space](bug-rebuild-needs-free-space.md) | Open: after damage on a full disk, an archive does not start, and a tablet can refuse writes |
 | [rebuild-without-reserve-deletes-custody](bug-rebuild-without-reserve-deletes-custody.md) | A first fix of rebuilds on a full disk deleted the last copies of entries |
+| [rebuilt-tablet-shows-unlisted-loss](bug-rebuilt-tablet-shows-unlisted-loss.md) | A rebuilt tablet waited for a lost transaction that no archive listed |
+| [recovered-tablet-refuses-writes](bug-recovered-tablet-refuses-writes.md) | A recovered tablet refused all writes, for days or for good |
 | [refill-wastes-every-second-trip](bug-refill-wastes-every-second-trip.md) | Every second round trip of a small courier brought a refilling archive nothing |
 | [reissue-not-pinned](bug-reissue-not-pinned.md) | The reissue of an archive's own transaction had only one copy |
 | [reissues-share-one-id](bug-reissues-share-one-id.md) | Two reissued transactions could get one id |
@@ -333,7 +365,11 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [relative-data-directory](bug-relative-data-directory.md) | An embedded node stopped syncing when its app changed the working directory |
 | [relay-clock-falsifies-last-contact](bug-relay-clock-falsifies-last-contact.md) | A relay's fast clock made an old report the latest one |
 | [relay-data-blocks-pending-salvage](bug-relay-data-blocks-pending-salvage.md) | Relay data kept the causal past of a tablet's edits in its damaged store |
+| [relay-data-left-to-finished-leader](bug-relay-data-left-to-finished-leader.md) | A tablet left its relay data to a crew mate whose meeting had ended |
+| [relay-evicts-history-of-carried-snapshots](bug-relay-evicts-history-of-carried-snapshots.md) | A relay evicted the history that its carried snapshots needed |
+| [repairs-wait-for-lost-share](bug-repairs-wait-for-lost-share.md) | Open: after an archive's loss, a share of its repairs stays held back until a write-off |
 | [repeated-backup-is-nested](bug-repeated-backup-is-nested.md) | A second backup by the manual went inside the first |
+| [repeated-close-is-not-written-back](bug-repeated-close-is-not-written-back.md) | A retried closing of a board undid its reopening |
 | [repeated-field-drops-value](bug-repeated-field-drops-value.md) | Of two values for one field, the command line silently used the last |
 | [repeated-if-drops-condition](bug-repeated-if-drops-condition.md) | Of several conditions on one field, the command line sent only the last |
 | [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |
@@ -341,6 +377,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [replica-set-change-drops-gateway-boards](bug-replica-set-change-drops-gateway-boards.md) | Any change of the replica set dropped the boards of a gateway |
 | [reset-clock-drives-stamps-ahead](bug-reset-clock-drives-stamps-ahead.md) | A clock that was reset to an earlier year took stamps into the future |
 | [reset-clock-empties-gateway](bug-reset-clock-empties-gateway.md) | A reset clock and its correction made a relay drop all that it carried |
+| [reset-clocks-misorder-edits](bug-reset-clocks-misorder-edits.md) | Of two edits from clocks before 2027, the earlier won |
 | [restart-on-full-disk-forgets-revocation](bug-restart-on-full-disk-forgets-revocation.md) | A node without free space forgot a new revocation when it restarted |
 | [restore-compensates-old-draw](bug-restore-compensates-old-draw.md) | A restore compensated a request that 0.4.0 had doubled long before |
 | [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
@@ -349,6 +386,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
 | [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | A resumed transfer with a large item needed windows of 6 kB |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lost without a conflict |
+| [rolled-back-file-system-repeats-index](bug-rolled-back-file-system-repeats-index.md) | Open: after a rollback of the whole file system, `enroll` repeats an index |
+| [second-copies-fill-gateway-windows](bug-second-copies-fill-gateway-windows.md) | Further copies of an archive's transactions filled a gateway's satellite windows |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
 | [separation-misdirects-edit](bug-separation-misdirects-edit.md) | A separated task's edit went to the other task |
 | [separation-splits-one-task](bug-separation-splits-one-task.md) | An archive split one task of 0.3.0 in two |
@@ -356,14 +395,18 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Two simulations without direct meetings ended with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
 | [small-leader-blocks-relay-data](bug-small-leader-blocks-relay-data.md) | A leader with a small relay budget kept its crew mates from relaying |
-| [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Open: behind relays with room for one board, a delivery can take more than 40 round trips |
+| [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measure an undeclared uplink |
+| [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Open: behind a relay with room for one board, a delivery can take more than 40 round trips |
+| [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
-| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | Open: a stale tablet cannot join an equally stale holder's board through a fresh relay |
+| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
+| [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
+| [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
 | [substitute-outlasts-original](bug-substitute-outlasts-original.md) | After several write-offs, an earlier value stayed although the later one had returned |
 | [substitute-waits-for-other-write-off](bug-substitute-waits-for-other-write-off.md) | Open: a task that needs a written-off value is pending while the archive misses any transaction |
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
-| [successor-deletes-merged-namesake](bug-successor-deletes-merged-namesake.md) | Open: the successor of a task of 0.3.0 deletes its merged namesake |
+| [successor-deletes-merged-namesake](bug-successor-deletes-merged-namesake.md) | The successor of a task of 0.3.0 deleted its merged namesake |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
 | [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |
@@ -372,11 +415,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [unverified-rebase-drops-items](bug-unverified-rebase-drops-items.md) | A rebase on a truncated snapshot removed items that the tablet had shown |
 | [upgrade-keeps-damaged-boards](bug-upgrade-keeps-damaged-boards.md) | Boards that release 0.4.0 had damaged would have stayed wrong after an upgrade |
 | [upgrade-never-heals-behind-courier](bug-upgrade-never-heals-behind-courier.md) | A damaged board was never replaced if its tablet met only a courier |
-| [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | Open: an overdraw that was accepted under 0.4.0 with a slow clock is listed once more |
+| [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | An overdraw that was accepted under 0.4.0 with a slow clock was listed once more |
 | [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
 | [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
+| [write-back-after-fast-clock](bug-write-back-after-fast-clock.md) | After a write from a fast clock, a write-back beat a later move and edit |
+| [write-back-duplicates-task](bug-write-back-duplicates-task.md) | The write-back of a retried delete duplicated a task, or undid a later delete |
 | [write-back-loses-edits](bug-write-back-loses-edits.md) | A write-back undid a request, or beat a later edit |
+| [write-back-undoes-half-of-retry](bug-write-back-undoes-half-of-retry.md) | A write-back undid the fields of a retry and kept its move |
 | [write-off-deletes-pending-salvage](bug-write-off-deletes-pending-salvage.md) | A write-off deleted a damaged store with the last copy of the written-off entry |
 | [write-off-drops-last-snapshot](bug-write-off-drops-last-snapshot.md) | Without an archive, a write-off could drop the last snapshot of a board |
 | [write-off-drops-only-snapshot](bug-write-off-drops-only-snapshot.md) | A write-off dropped a board's only snapshot |
@@ -386,3 +432,4 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | After two write-offs on an upgraded archive, a device of 0.4.0 repaired without end |
 | [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |
 | [write-off-without-archive-hides-edits](bug-write-off-without-archive-hides-edits.md) | Without an archive, edits that followed a written-off create or move stayed hidden |
+| [written-off-value-without-archive](bug-written-off-value-without-archive.md) | Open: without an archive, a task that needs a written-off value stays pending |
