@@ -189,7 +189,7 @@ impl Fetch {
                 let round = self.rounds[index].as_mut().expect("the round has finished");
                 (self.has_finished[index], round.is_listed, round.is_check_due) = (false, false, true);
                 round.asked.retain(|stream, _| self.streams.contains_key(stream));
-                (round.snapshot_boards, self.refreshed_boards) = Default::default();
+                (round.snapshot_boards, round.gap_boards, self.refreshed_boards) = Default::default();
             }
             requests.extend(self.list_requests(URGENT, inputs, (peer, crew), channel));
         }
@@ -333,6 +333,10 @@ impl Fetch {
             Request::CatchUp(CatchUp { scope, purpose: Purpose::Active(active), .. }) => {
                 (self.announced_scope, round.is_check_due) = (Some(scope.set.clone()), false);
                 (!active.crew_scope.is_empty()).then_some(ProtocolPath::CrewScope)
+            }
+            Request::CatchUp(request) if stream == GAPS => {
+                round.gap_boards = round.gap_boards.union(&request.scope);
+                None
             }
             Request::Snapshots(request) => {
                 round.snapshot_boards = round.snapshot_boards.union(&request.boards);

@@ -67,6 +67,8 @@ pub struct Round {
     /// The boards whose snapshots have been asked for, and those for which the peer has sent all steps that it has.
     pub snapshot_boards: BoardSet,
     pub served_boards: BoardSet,
+    /// The scopes of the requests on [`GAPS`].
+    pub gap_boards: BoardSet,
 }
 
 /// The requests of a round on one stream.

@@ -300,10 +300,11 @@ fn request_gaps(situation: &Situation<'_>) -> Option<Request> {
     }
     let mut from = state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.meet(&right));
     if state.has_begun_rebase() && !state.shows_written_off() {
-        // A board of which the peer has sent no snapshot can be its own. Blocked snapshots can wait for that rebase, and their
-        // request precedes the one for snapshots in each round.
+        // A board of which the peer has sent no snapshot can be its own. Blocked snapshots can wait for that rebase, so its
+        // request displaces theirs once in each round.
         let unsent = state.find_boards_to_replace(&state.find_rebase_cut()).difference(complete);
-        if !unsent.is_empty() && unsent.is_subset(&situation.round.snapshot_boards) {
+        let is_due = boards.is_empty() || !unsent.is_subset(&situation.round.gap_boards);
+        if is_due && !unsent.is_empty() && unsent.is_subset(&situation.round.snapshot_boards) {
             (boards, from) = (unsent, Some(state.visible.clone()));
         }
     }
