@@ -8,14 +8,15 @@ from support.api import commit_each
 from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet, Proxy
 from support.meetings import add_holder, complete_meeting, sync_own_boards, sync_through
-from support.operations import build_create, build_move, build_set
+from support.operations import build_create, build_move, build_random_text, build_set
 
 TIMEOUT_S = 900
 # An entry repairs at most 64 slots, and an archive divides a backlog of more than 48 entries.
-TASKS = [f"task-{index}" for index in range(6_400)]
+# The ids do not compress, so that each repair is longer than `STALL_LENGTH`.
+TASKS = [build_random_text(48, seed) for seed in range(6_400)]
 # A response on 2,048 archived entries or more hands over one share.
 LONG_RESPONSE_ENTRY_COUNT = 2_100
-# Only the TLS handshake is shorter.
+# The bytes that reach the stalled tablet: the TLS handshake, and the messages before its share.
 STALL_LENGTH = 2_000
 # The archive gives the first share out again after 15 seconds, which an overloaded machine can take.
 ATTEMPT_COUNT = 3
