@@ -6,8 +6,8 @@
 
 **Cause.** The [fix for reset clocks](bug-reset-clock-drives-stamps-ahead.md) gave each the successor of that stamp, since a block of one second had no position for a lead above 12 days.
 
-**Fix.** That block has [a position for each second up to 31 days](bug-long-clock-error.md), and a logarithmic scale above: 17 minutes at a year, and equal positions from about 22 years.
-Two clocks that are that slow still tie within one step.
+**Fix.** Such a clock takes a position on a logarithmic scale within the stamp's own second. A step is a minute at a lead of 20 days, and 17 minutes at a year.
+Two such edits still tie within one step, since [a second has too few stamps](bug-long-clock-error.md).
 
 **Test.** `slow_clocks_misorder_edits`, and `a_reset_clock_that_reads_later_never_has_an_earlier_position` in clock.rs.
 

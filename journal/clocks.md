@@ -17,7 +17,7 @@ shifted the fleet's times for good, and a corrected slow clock ran ahead by its 
 
 "Just above" is `Stamp::follow_at`: a position in the block of stamps that holds the overwritten one, which grows by 8 per second of wall time.
 All writes that follow one future stamp share the block, so true time orders them, and nothing runs further ahead. A block is one second for leads
-up to 31 days, and 32 seconds for a year.
+up to 12 days, and 32 seconds for a year.
 
 ## The case that is left
 
@@ -42,7 +42,7 @@ time instead, A would lose to a write that it follows. "P stores every board of 
 that edit" is not either, since the move can be unarchived while the edit is archived and trimmed. An exact test needs the set of tasks with future stamps in every cut's summary, which was not built.
 A device that holds the entries [reads them instead](bug-fast-clock-on-other-item.md).
 
-**[Leads above 31 days](bug-long-clock-error.md).** Two first writes above F can choose different blocks if the lead passes a power of two between them. The chance is about their distance in time divided by the
+**[Leads above 12 days](bug-long-clock-error.md).** Two first writes above F can choose different blocks if the lead passes a power of two between them. The chance is about their distance in time divided by the
 lead. To exclude it, the end of the block must not fall as the lead shrinks, so a lead of one second would jump as far as one of a year does: 32 seconds. Ordinary skew between tablets would then cause the first case all the time.
 
 ## What failed

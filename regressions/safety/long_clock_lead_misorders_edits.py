@@ -1,6 +1,6 @@
 """Expected: after a write from a fast clock, the later of two concurrent edits wins among the tablets that have heard
 of it (G8).
-Once: if the lead falls below 2^20 s (12.1 days) or a higher power of two between the edits, the earlier one can win.
+0.5.0: if the lead falls below 2^20 s (12.1 days) or a higher power of two between the edits, the earlier one can win.
 """
 
 import time

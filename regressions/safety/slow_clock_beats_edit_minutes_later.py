@@ -1,5 +1,5 @@
 """Expected: an edit from a slow clock loses to a concurrent one that a right clock makes a minute later (G8).
-Open: a clock that is over 31 days slow, and reads a date after 2026, dates its edit up to 32 s ahead per year of error.
+Open: a clock that is over 12 days slow, and reads a date after 2026, dates its edit up to 32 s ahead per year of error.
 """
 
 import time
@@ -10,7 +10,7 @@ from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_set
 
-ERROR_S = (30 if IS_CONTROL else 40 * 365) * DAY_S
+ERROR_S = (10 if IS_CONTROL else 40 * 365) * DAY_S
 BLOCK_S = 2048
 
 fleet = Fleet()

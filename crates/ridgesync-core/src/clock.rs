@@ -21,15 +21,11 @@ const STAMPS_PER_SECOND: u64 = 1 << Stamp::COUNTER_BITS;
 /// The end of each block that is left to bursts.
 const BLOCK_RESERVE: u64 = STAMPS_PER_SECOND / 4;
 
-/// A block of one second has positions for these ranges of leads, which start at 0: the length of each in seconds, and its
-/// stamps per second. Release 0.4 has only the first.
-const LEAD_RANGES: [(u64, u64); 3] = [(1 << 20, STEP_PER_SECOND), (3 << 18, 4), (55 << 14, 1)];
+/// A block of one second has a position for each second of a lead up to this, which is 12.1 days.
+const MAX_EXACT_LEAD_S: u64 = STAMPS_PER_SECOND / STEP_PER_SECOND / 2;
 
-/// The end of [`LEAD_RANGES`], which is 31.7 days.
-const MAX_EXACT_LEAD_S: u64 = LEAD_RANGES[0].0 + LEAD_RANGES[1].0 + LEAD_RANGES[2].0;
-
-/// Longer leads have this many further positions, on a logarithmic scale.
-const COARSE_POSITION_COUNT: u64 = 1 << 17;
+/// The positions that it has for the longer leads of a clock that is known to be slow, on a logarithmic scale.
+const COARSE_POSITION_COUNT: u64 = 1 << 18;
 
 /// No position in a block of one second has a lower counter.
 const MAX_PLAIN_COUNTER: u32 = 1 << 14;
@@ -86,7 +82,7 @@ impl Stamp {
     ///
     /// If this stamp is in the future, the result is in a *block* of stamps just above it, at a position that
     /// grows with `wall_s`. Writes that follow this stamp or each other share the block, so their wall times order
-    /// them, and nothing runs further ahead. The block is one second, or a few millionths of a lead above a month.
+    /// them, and nothing runs further ahead. The block is one second, or a few millionths of the lead if that is more.
     pub fn follow_at(self, wall_s: u64) -> Self {
         let wall_s = wall_s.min(MAX_WALL_S);
         match self.seconds() > wall_s {
@@ -98,20 +94,21 @@ impl Stamp {
     /// `wall_s` must not be after this stamp.
     fn follow_in_block(self, wall_s: u64) -> Self {
         let (lead_s, successor) = (self.seconds() - wall_s, Self(self.0.saturating_add(1)));
-        let is_exact = lead_s < MAX_EXACT_LEAD_S;
+        let block_length = (2 * lead_s * STEP_PER_SECOND).next_power_of_two().max(STAMPS_PER_SECOND);
+        let is_long = block_length > STAMPS_PER_SECOND;
         // A longer block above a true stamp would lie in the future.
-        let is_long = !is_exact && wall_s >= MIN_PLAUSIBLE_WALL_S;
-        let block_length =
-            if is_long { (2 * lead_s * STEP_PER_SECOND).next_power_of_two() } else { STAMPS_PER_SECOND };
+        if is_long && wall_s < MIN_PLAUSIBLE_WALL_S {
+            return successor
+                .max(Self(Self::from_seconds(self.seconds()).0 + compute_coarse_counter(lead_s)));
+        }
         let find_position = |block_index: u64| {
             let end = (block_index + 1).checked_mul(block_length)?;
-            let lead_s = end / STAMPS_PER_SECOND - wall_s;
-            Some(end - BLOCK_RESERVE - if is_long { lead_s * STEP_PER_SECOND } else { scale_lead(lead_s) })
+            Some(end - BLOCK_RESERVE - (end / STAMPS_PER_SECOND - wall_s) * STEP_PER_SECOND)
         };
         let block_index = self.0 / block_length;
         match find_position(block_index) {
             Some(position) if position > self.0 => Self(position),
-            Some(position) if self.0 - position > MAX_BURST_STEP && (is_exact || is_long) => {
+            Some(position) if self.0 - position > MAX_BURST_STEP => {
                 if is_long && self.is_recent_position(wall_s, 2 * block_length / STAMPS_PER_SECOND) {
                     return self.follow_within_second(position);
                 }
@@ -135,18 +132,15 @@ impl Stamp {
         Self(self.0.saturating_add(if excess > MAX_BURST_STEP { period - excess } else { 1 }))
     }
 
-    /// The wall time of the write with this stamp, for a reader whose clock reads `now_s`. A stamp in a long block has its
-    /// time only modulo 24 days, so it counts as written within the last 23.
+    /// The wall time of the write with this stamp, for a reader whose clock reads `now_s`. A stamp that had to follow
+    /// one from the future has its time only modulo 24 days, so it counts as written within the last 23.
     pub fn infer_wall_s(self, now_s: u64) -> u64 {
-        let distance = (STAMPS_PER_SECOND - BLOCK_RESERVE).saturating_sub(self.counter().into());
-        // The ranges that only a block of one second has. In a long block, their time would be in the future.
-        let exact_s = (find_exact_lead_s(distance).filter(|lead_s| *lead_s > LEAD_RANGES[0].0))
-            .map(|lead_s| (self.seconds() + 1).saturating_sub(lead_s));
-        let is_coarse = distance > scale_lead(MAX_EXACT_LEAD_S) && self.seconds() <= now_s;
-        match exact_s.filter(|wall_s| *wall_s <= now_s.saturating_add(86_400)) {
-            Some(wall_s) => wall_s,
-            None if is_coarse || self.counter() < MAX_PLAIN_COUNTER => self.seconds(),
-            None => self.estimate_wall_s(self.seconds().min(now_s).saturating_sub(11 * 86_400)),
+        let latest_s = self.seconds().min(now_s);
+        let is_coarse =
+            u64::from(self.counter()) <= compute_coarse_counter(MAX_EXACT_LEAD_S) && self.seconds() <= now_s;
+        match self.counter() < MAX_PLAIN_COUNTER || is_coarse {
+            true => self.seconds(),
+            false => self.estimate_wall_s(latest_s.saturating_sub(11 * 86_400)),
         }
     }
 
@@ -160,33 +154,15 @@ impl Stamp {
     }
 }
 
-/// How far the position for `lead_s` is below the reserve of a block of one second. It never falls as `lead_s` grows.
-fn scale_lead(lead_s: u64) -> u64 {
+/// The counter for a `lead_s` of at least [`MAX_EXACT_LEAD_S`]. It is below those of shorter leads, and falls as `lead_s` grows.
+fn compute_coarse_counter(lead_s: u64) -> u64 {
     const MANTISSA_BITS: u32 = 14;
     let compute_logarithm = |value: u64| {
         let exponent = value.ilog2() - MANTISSA_BITS;
         (u64::from(exponent) << MANTISSA_BITS) + (value >> exponent)
     };
-    let (mut remaining_s, mut distance) = (lead_s, 0);
-    for (length_s, step) in LEAD_RANGES {
-        distance += remaining_s.min(length_s) * step;
-        remaining_s = remaining_s.saturating_sub(length_s);
-    }
-    let coarse_distance =
-        compute_logarithm(MAX_EXACT_LEAD_S + remaining_s) - compute_logarithm(MAX_EXACT_LEAD_S);
-    distance + coarse_distance.min(COARSE_POSITION_COUNT)
-}
-
-/// The inverse of [`scale_lead`], up to [`MAX_EXACT_LEAD_S`].
-fn find_exact_lead_s(mut distance: u64) -> Option<u64> {
-    let mut lead_s = 0;
-    for (length_s, step) in LEAD_RANGES {
-        if distance <= length_s * step {
-            return Some(lead_s + distance.div_ceil(step));
-        }
-        (lead_s, distance) = (lead_s + length_s, distance - length_s * step);
-    }
-    None
+    let distance = compute_logarithm(lead_s) - compute_logarithm(MAX_EXACT_LEAD_S);
+    u64::from(MAX_PLAIN_COUNTER) + COARSE_POSITION_COUNT.saturating_sub(distance)
 }
 
 #[cfg(test)]
@@ -219,10 +195,7 @@ mod tests {
                 let later = clock.issue_stamp(later_s);
                 assert!(burst < later && later < burst.follow_at(later_s + 1), "{lead_s} {later_s}");
             }
-            assert_eq!(future.follow_at(NOW_S).infer_wall_s(NOW_S), NOW_S, "{lead_s}");
-            if !(LEAD_RANGES[0].0..MAX_EXACT_LEAD_S).contains(&lead_s) {
-                assert_eq!(future.follow_at(NOW_S).estimate_wall_s(NOW_S - 7 * DAY_S), NOW_S);
-            }
+            assert_eq!(future.follow_at(NOW_S).estimate_wall_s(NOW_S - 7 * DAY_S), NOW_S);
             assert_eq!(future.follow_at(NOW_S).infer_wall_s(NOW_S + 20 * DAY_S), NOW_S, "{lead_s}");
             assert_eq!(future.infer_wall_s(NOW_S), NOW_S + lead_s);
         }
@@ -233,19 +206,6 @@ mod tests {
         for reset_s in [5, NOW_S - 5 * 365 * DAY_S, NOW_S - 365 * DAY_S, MIN_PLAUSIBLE_WALL_S - 1] {
             let alternate = |stamp: Stamp, delay_s| stamp.follow_at(NOW_S + delay_s).follow_at(reset_s);
             assert_eq!((0..=20).fold(Stamp(0), alternate).seconds(), NOW_S + 20, "{reset_s}");
-        }
-    }
-
-    #[test]
-    fn each_second_of_a_lead_of_a_month_has_a_later_position() {
-        for future in (0..4).map(|offset_s| Stamp::from_seconds(NOW_S + 31 * DAY_S + offset_s)) {
-            let mut previous = future;
-            for wall_s in NOW_S..future.seconds() {
-                let stamp = future.follow_at(wall_s);
-                assert!(stamp > previous && stamp.seconds() == future.seconds(), "{wall_s}");
-                assert_eq!(stamp.infer_wall_s(wall_s), wall_s);
-                previous = stamp;
-            }
         }
     }
 
