@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [K66](bug-acceptance-hides-later-conflict.md) lets an acceptance of 0.4.0 hold up to the stamp of its field. With a clock that is behind the draw, that is the wall time and not the entry's stamp. The slot then equals one after an acceptance, a restock and a new overdraw, which must be listed.
 
-**Fix.** An archive, or a tablet that knows of none, searches its log for such a conflict. If the acceptance's entry is later than those of all the conflict's writes, a repair writes the acceptance in the present form.
+**Fix.** An archive, or a tablet that knows of none, searches its log for such a conflict. If the conflict's later writes are all in the causal past of the acceptance, a repair writes the acceptance in the present form.
 
 **Left.** A tablet lists the conflict until that repair reaches it.
 

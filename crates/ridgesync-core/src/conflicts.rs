@@ -122,10 +122,11 @@ impl<'a> ConflictRecord<'a> {
     /// The keys and values of the acceptances that close this conflict. Release 0.4.0 reads only the one whose key is the
     /// id, and ignores its value.
     pub fn build_acceptances(&self) -> [(String, bool); 2] {
-        [
-            (format!("{:016x} {:x}", self.identity, self.find_stamp().0), true),
-            (self.compute_id().to_string(), false),
-        ]
+        // A transfer or a repair can remove the arrival of a departed task here and not elsewhere. Its winner is never lower.
+        let has_left = matches!(self.conflict, Conflict::EditAfterClose { .. }) && !self.slot.is_located();
+        let winner = self.slot.parse().location().filter(|_| has_left);
+        let stamp = winner.map_or_else(|| self.find_stamp(), |key| key.stamp);
+        [(format!("{:016x} {:x}", self.identity, stamp.0), true), (self.compute_id().to_string(), false)]
     }
 }
 

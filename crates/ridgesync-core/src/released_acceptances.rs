@@ -1,17 +1,17 @@
 //! Converts the acceptances of release 0.4.0 whose authors had a clock that was behind the accepted write.
 //!
 //! Such a field has the author's wall time, so a slot cannot tell it from one that a later conflict with the same id has
-//! followed. The stamps of the entries in the log can.
+//! followed. The dependencies in the log can.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
-use crate::conflicts::ConflictRecord;
-use crate::items::{SliceOperation, parse_slice};
+use crate::items::parse_slice;
 use crate::state::State;
-use crate::{BoardId, Stamp};
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, Dot, DotSet, Stamp};
 
-/// For each item id, its operations: the board, the stamp of the entry, and the encoding.
-type OperationLog = BTreeMap<Vec<u8>, Vec<(BoardId, Stamp, Vec<u8>)>>;
+/// For each item id, its operations: the board, the stamp and the dot of the entry, and the encoding.
+type OperationLog = BTreeMap<Vec<u8>, Vec<(BoardId, Stamp, Dot, Vec<u8>)>>;
 
 impl State {
     /// The ids of the items on `board` whose operations [`State::build_acceptance_repairs`] needs.
@@ -19,21 +19,59 @@ impl State {
         self.list_reopened_conflicts(board).iter().map(|record| record.get_key().id.to_vec()).collect()
     }
 
-    /// A slice on `board` for each open conflict whose writes all precede its acceptance in `log`.
-    pub fn build_acceptance_repairs(&self, board: BoardId, log: &OperationLog) -> Vec<Vec<u8>> {
-        let find_latest_stamp = |id: &[u8], is_match: &dyn Fn(Stamp, &SliceOperation<'_>) -> bool| {
-            let matches = log.get(id)?.iter().filter(|(other, stamp, bytes)| {
-                *other == board && parse_slice(bytes).any(|operation| is_match(*stamp, &operation))
-            });
-            matches.map(|(_, stamp, _)| *stamp).max()
+    /// A slice on `board` for each open conflict whose writes with later stamps than its acceptance are all in the causal past
+    /// of that acceptance.
+    pub fn build_acceptance_repairs(
+        &self,
+        board: BoardId,
+        log: &OperationLog,
+        store: &dyn StoreReader,
+    ) -> Result<Vec<Vec<u8>>, StoreError> {
+        let list_operations = |id: &[u8]| {
+            let on_board = log.get(id).into_iter().flatten().filter(|(other, ..)| *other == board);
+            on_board.filter_map(|(_, stamp, dot, bytes)| Some((*stamp, *dot, parse_slice(bytes).next()?)))
         };
-        let build_slice = |record: &ConflictRecord<'_>| {
+        let mut slices = Vec::new();
+        for record in self.list_reopened_conflicts(board) {
             let [(key, _), (released_key, _)] = record.build_acceptances();
-            let accepted = find_latest_stamp(b"", &|_, operation| operation.has_acceptance(&released_key))?;
-            find_latest_stamp(record.get_key().id, &|stamp, operation| record.is_caused_by(stamp, operation))
-                .filter(|&caused| caused < accepted)?;
-            self.boards.get(&board)?.encode_acceptance_repair(&key, accepted)
-        };
-        self.list_reopened_conflicts(board).iter().filter_map(build_slice).collect()
+            let acceptances =
+                list_operations(b"").filter(|(.., operation)| operation.has_acceptance(&released_key));
+            let Some((stamp, dot, acceptance)) = acceptances.max_by_key(|(stamp, ..)| *stamp) else {
+                continue;
+            };
+            // A write that follows the acceptance has a greater entry stamp, but can have an equal wall time.
+            let later_writes = list_operations(record.get_key().id).filter(|(entry_stamp, _, operation)| {
+                record.is_caused_by(*entry_stamp, operation)
+                    && (*entry_stamp >= stamp
+                        || operation.get_stamp(*entry_stamp) > acceptance.get_stamp(stamp))
+            });
+            let (stamps, dots): (Vec<_>, Vec<_>) = later_writes.map(|(stamp, dot, _)| (stamp, dot)).unzip();
+            let Some(&min_stamp) = stamps.iter().min() else { continue };
+            let past = collect_causal_past(store, dot, min_stamp)?;
+            if dots.iter().all(|dot| past.contains(dot)) {
+                slices.extend(self.boards[&board].encode_acceptance_repair(&key, stamp));
+            }
+        }
+        Ok(slices)
     }
+}
+
+/// Entries in the causal past of `head`, including all from `min_stamp` on, as far as `store` has them whole.
+fn collect_causal_past(
+    store: &dyn StoreReader,
+    head: Dot,
+    min_stamp: Stamp,
+) -> Result<HashSet<Dot>, StoreError> {
+    let (mut past, mut unvisited) = (HashSet::new(), vec![head]);
+    while !unvisited.is_empty() {
+        let dots: DotSet = unvisited.drain(..).filter(|dot| past.insert(*dot)).collect();
+        store.scan_dots(&dots, &mut |entry| {
+            if entry.stamp > min_stamp && entry.is_whole() {
+                let predecessor =
+                    (entry.dot.sequence > 1).then(|| Dot::new(entry.dot.writer, entry.dot.sequence - 1));
+                unvisited.extend(entry.dependencies().chain(predecessor));
+            }
+        })?;
+    }
+    Ok(past)
 }

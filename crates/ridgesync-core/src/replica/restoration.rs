@@ -24,8 +24,8 @@ const MAX_RESTORATION_COUNT: usize = 8;
 /// The id and the birth of a slot's key, and its board.
 type SlotKey = (Vec<u8>, Birth, BoardId);
 
-/// The board of an operation, the stamp of its entry, and its encoding.
-type EncodedOperation = (BoardId, Stamp, Vec<u8>);
+/// The board of an operation, the stamp and the dot of its entry, and its encoding.
+type EncodedOperation = (BoardId, Stamp, Dot, Vec<u8>);
 
 /// What an archive has examined in this run.
 #[derive(Debug, Default)]
@@ -162,7 +162,8 @@ impl<S: Store> Replica<S> {
             for (board, slice) in entry.slices() {
                 for operation in parse_slice(slice) {
                     if let Some(operations) = search.operations.get_mut(operation.item) {
-                        operation.write(&mut operations.push_mut((board, entry.stamp, Vec::new())).2);
+                        operation
+                            .write(&mut operations.push_mut((board, entry.stamp, entry.dot, Vec::new())).3);
                     }
                 }
             }
@@ -180,14 +181,14 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             if id.is_empty() {
-                for slice in self.state.build_acceptance_repairs(board, &search.operations) {
+                for slice in self.state.build_acceptance_repairs(board, &search.operations, &self.store)? {
                     self.append_restoration(&mut [(board, slice)], now)?;
                 }
                 continue;
             }
             let key = ItemKey { id: &id, birth };
             let (log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
-                .filter_map(|(board, stamp, bytes)| {
+                .filter_map(|(board, stamp, _, bytes)| {
                     Some(LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?))
                 })
                 .partition(|logged| logged.has_key(key));

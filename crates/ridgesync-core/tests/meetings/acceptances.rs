@@ -75,3 +75,25 @@ fn the_acceptance_of_a_lost_move_reaches_a_crew_that_stores_only_the_winning_boa
     fleet.meet_all();
     assert_eq!(count_conflicts(&fleet), [0; 6]);
 }
+
+#[test]
+fn the_acceptance_of_a_departure_from_a_closed_board_counts_after_a_state_transfer() {
+    let (mut fleet, archive, mover) = (Fleet::new(&["*", "XYZ"]), 0, 1);
+    let [x, y, z] = ['X', 'Y', 'Z'].map(|name| fleet.boards[&name]);
+    fleet.commit(mover, json!([{"op": "create", "board": x, "item": "task"}]));
+    fleet.meet_all();
+    let update = ridgesync_core::items::BoardUpdate { name: None, closed: Some(true) };
+    fleet.replicas[archive].update_board(x, update, None, fleet.now).unwrap();
+    fleet.flush(archive);
+    let reviewer = fleet.add_device("XY");
+    fleet.run_meeting(reviewer, archive, false);
+    for (board, to) in [(x, y), (y, z)] {
+        fleet.commit(mover, json!([{"op": "move", "board": board, "item": "task", "to": to}]));
+    }
+    (0..5_000).for_each(|_| _ = fleet.add(mover, "Y"));
+    fleet.run_meeting(mover, archive, false);
+    assert!(fleet.run_meeting(reviewer, archive, false) < 2_500, "the catch-up was no state transfer");
+    accept_all(&mut fleet, reviewer);
+    fleet.run_meeting(reviewer, archive, false);
+    assert_eq!(count_conflicts(&fleet)[archive], 0);
+}
