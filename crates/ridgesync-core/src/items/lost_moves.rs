@@ -118,6 +118,19 @@ impl SlotData<'_> {
         self.locations.iter_mut().for_each(|key| key.is_unreported = false);
     }
 
+    /// Removes the flag of each key for another board than `board` that a mark in `repaired` stands for: a higher key of
+    /// the mark's board that loses to the winner of `repaired`.
+    pub(super) fn clear_covered_flags(&mut self, board: BoardId, repaired: &[Location]) {
+        let winner = repaired.iter().map(Location::rank).max();
+        for key in
+            self.locations.iter_mut().filter(|key| key.board != Some(board) && Some(key.rank()) < winner)
+        {
+            key.is_unreported &= !repaired
+                .iter()
+                .any(|mark| mark.is_superseded && mark.board == key.board && mark.stamp < key.stamp);
+        }
+    }
+
     /// Removes the marks of this slot on `board` before it gets a higher winner. If `is_concurrent` and the task is here,
     /// it has not left the board, so the marked keys become open and the next repair marks them again.
     pub(super) fn close_conflicts(&mut self, board: BoardId, is_concurrent: bool) {

@@ -165,6 +165,7 @@ impl<'a> SlotData<'a> {
             self.locations.iter_mut().for_each(|key| key.is_unreported &= find_key(repaired, key).is_none());
             lost_arrival.into_iter().for_each(|key| self.flag_unreported(key));
         }
+        self.clear_covered_flags(board, repaired);
         self.settle_locations(board, settled.into_iter());
         if order.is_lt() && marked.clone().next().is_some() {
             let has_stayed =
@@ -206,6 +207,7 @@ impl<'a> SlotData<'a> {
         {
             key.is_unreported &= find_key(&locations, key).is_none();
         }
+        self.clear_covered_flags(board, &change.locations);
         if let Some(key) = arrival.filter(|_| !self.is_located(board)) {
             self.flag_unreported(key);
         }
