@@ -11,22 +11,24 @@ use super::repair_scope::RepairScope;
 use super::restoration::{LoggedOperation, find_copy};
 use super::separation::{MergedTask, SharedLog, get_create_stamp, separate_tasks};
 use super::succession::is_succession;
-use super::{Address, Birth, BoardMap, Content, ItemKey, ItemKind, Location, Slot, SlotData, collect_slices};
-use crate::BoardId;
+use super::{
+    Address, Birth, BoardMap, Content, Effect, ItemKey, ItemKind, Location, Slot, SlotData, collect_slices,
+};
+use crate::{BoardId, Stamp};
 
 /// Whether more tasks without a birth have reached `slot` than have left it, although its board shows none. A move that
 /// lost has the same result.
-pub(crate) fn may_have_lost_task(slot: &Slot) -> bool {
+pub fn may_have_lost_task(slot: &Slot) -> bool {
     !slot.is_located() && slot.key().birth == Birth::Unknown && slot.tallies().task_balance > 0
 }
 
 /// Whether a task has been separated from the key of `slot`, so that a change of `slot` can be meant for that task.
-pub(crate) fn has_separated_task(slot: &Slot) -> bool {
+pub fn has_separated_task(slot: &Slot) -> bool {
     slot.key().birth == Birth::Unknown && slot.parse().content.has_separation_mark()
 }
 
 /// Whether `boards`, which must be all boards, show fewer tasks with `key` than were created and not deleted.
-pub(crate) fn has_missing_task(boards: &BoardMap, key: ItemKey<'_>) -> bool {
+pub fn has_missing_task(boards: &BoardMap, key: ItemKey<'_>) -> bool {
     let slots = boards.values().filter_map(|state| state.get_slot_by_key(key));
     let is_task = |slot: &Slot| slot.is_located() && slot.shown_kind() != Some(ItemKind::Supply);
     slots.map(|slot| slot.tallies().task_balance - i64::from(is_task(slot))).sum::<i64>() > 0
@@ -35,7 +37,7 @@ pub(crate) fn has_missing_task(boards: &BoardMap, key: ItemKey<'_>) -> bool {
 /// The slices of the next entry that the tasks in the slot of `key` on `board` need. Each that has left a board only as a
 /// part of another returns to the board of its own last move. `log` has the operations on `key`, and `namesake_log` the
 /// others on its id. They and `boards` must be complete.
-pub(crate) fn build_late_separation(
+pub fn build_late_separation(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: &[LoggedOperation<'_>],
@@ -52,14 +54,51 @@ pub(crate) fn build_late_separation(
     let paths = log.trace_paths().filter(|paths| paths.len() > 1)?;
     let separated: BTreeMap<_, _> =
         paths.keys().filter_map(|&origin| Some((origin, log.find_separated(boards, key, origin)?))).collect();
-    for (origin, (first_board, first)) in &separated {
-        let deletes = log.list_deletes().filter(|delete| {
-            log.find_only_task(delete.board, delete.stamp) == Some(*origin)
-                && !is_succession(delete, namesake_log)
+    let find_succeeded = |delete: &LoggedOperation<'_>| {
+        let mut operations = namesake_log.iter().filter(|logged| {
+            (logged.stamp, logged.operation.birth.board()) == (delete.stamp, Some(delete.board))
+                && !logged.operation.birth.is_from_create()
         });
+        operations.find_map(|logged| log.find_origin(logged))
+    };
+    let list_own_operations =
+        |birth| namesake_log.iter().filter(move |logged| logged.operation.birth == birth);
+    let find_separation_stamp = |origin: &BoardId| {
+        list_own_operations(separated.get(origin)?.1.birth).map(|logged| logged.stamp).min()
+    };
+    // On a board that has held several, a delete is of the one that had the key last, once none of them has it.
+    let is_deleted_by = |origin: &BoardId, delete: &LoggedOperation<'_>| {
+        let mut candidates =
+            paths.iter().filter(|(_, path)| path.iter().any(|arrival| precedes(arrival, delete)));
+        candidates.clone().any(|(other, _)| other == origin)
+            && candidates.all(|(other, _)| {
+                other == origin
+                    || find_separation_stamp(other)
+                        .is_some_and(|stamp| Some(stamp) < find_separation_stamp(origin))
+            })
+    };
+    for (origin, (first_board, first)) in &separated {
+        // The succession was concurrent with the separation. A task that clients have changed since must stay.
+        let has_successor = log.list_deletes().any(|delete| find_succeeded(delete) == Some(*origin));
+        if has_successor
+            && list_own_operations(first.birth).all(|logged| logged.operation.effect.is_maintenance())
+        {
+            match find_copy(boards, *first_board, first.key()) {
+                Some((board, copy)) => return Some(vec![(board, copy.encode_overruling_delete()?)]),
+                None => continue,
+            }
+        }
+        let deletes = log
+            .list_deletes()
+            .filter(|delete| is_deleted_by(origin, delete) && !is_succession(delete, namesake_log));
         let keys = (paths[origin].iter().map(|arrival| Location::new(Some(arrival.board), arrival.stamp)))
             .chain(deletes.map(|delete| Location::new(None, delete.stamp)));
-        let operations = encode_late_key(boards, (*first_board, first), keys.max_by_key(Location::rank)?);
+        let is_client_key = |logged: &LoggedOperation<'_>| {
+            let effect = &logged.operation.effect;
+            logged.has_key(first.key()) && (effect.is_delete() || matches!(effect, Effect::MoveIn { .. }))
+        };
+        let (key, has_own_key) = (keys.max_by_key(Location::rank)?, namesake_log.iter().any(is_client_key));
+        let operations = encode_late_key(boards, (*first_board, first), key, has_own_key);
         if !operations.is_empty() {
             return Some(collect_slices(&operations));
         }
@@ -78,18 +117,16 @@ pub(crate) fn build_late_separation(
             // The separated task has taken over the winning move. The next call separates the others.
             None => return Some(vec![(*board, copy.encode_overruling_delete()?)]),
         };
-        if copy.has_merged_items() {
-            return None;
-        }
     }
     // A successor stands for its task, also after a later move.
-    let may_be_deleted = |path: &[&LoggedOperation<'_>], last: &LoggedOperation<'_>| {
+    let may_be_deleted = |origin: &BoardId, last: &LoggedOperation<'_>| {
         log.list_deletes().any(|delete| {
-            let precedes = |arrival: &&LoggedOperation<'_>| {
-                arrival.board == delete.board && arrival.stamp < delete.stamp
-            };
+            if let Some(succeeded) = find_succeeded(delete) {
+                return succeeded == *origin;
+            }
+            let precedes = |arrival: &&LoggedOperation<'_>| precedes(arrival, delete);
             (delete.stamp > last.stamp || is_succession(delete, namesake_log))
-                && (path.iter().any(precedes) || !paths.values().flatten().any(precedes))
+                && (paths[origin].iter().any(precedes) || !paths.values().flatten().any(precedes))
         })
     };
     let is_lost = |last: &LoggedOperation<'_>| {
@@ -98,25 +135,37 @@ pub(crate) fn build_late_separation(
     };
     let tasks = last_arrivals.filter(|(origin, last)| {
         Some(*origin) != kept
-            && (separated.contains_key(origin) || (!may_be_deleted(&paths[origin], last) && is_lost(last)))
+            && (separated.contains_key(origin) || (!may_be_deleted(origin, last) && is_lost(last)))
     });
     let tasks = tasks.map(|(origin, last)| MergedTask {
         origin,
         created: get_create_stamp(last),
         arrival: Address { stamp: last.stamp, board: last.board },
+        separated: find_separation_stamp(&origin),
     });
     let kept = copy.as_ref().zip(kept).map(|((board, copy), origin)| (*board, copy, origin));
     Some(separate_tasks(boards, key, &log, kept, &Vec::from_iter(tasks)))
 }
 
+fn precedes(arrival: &LoggedOperation<'_>, delete: &LoggedOperation<'_>) -> bool {
+    arrival.board == delete.board && arrival.stamp < delete.stamp
+}
+
 /// The encoded operations, each with its board, that give the separated task whose first slot is `first` on `board` the
-/// move or the delete `key`, if that beats its own.
+/// move or the delete `key`, if that beats its own. Unless a client has moved or deleted it since (`has_own_key`), that
+/// key always does: a separation can give a task a later stamp than its last move had.
 fn encode_late_key(
     boards: &BoardMap,
     (board, first): (BoardId, &SlotData<'_>),
-    key: Location,
+    mut key: Location,
+    has_own_key: bool,
 ) -> Vec<(BoardId, Vec<u8>)> {
     let winner = RepairScope::new(boards, [board].into_iter(), first.key()).find_winner();
+    if let Some(winner) =
+        winner.filter(|winner| !has_own_key && winner.board.is_some() && winner.board != key.board)
+    {
+        key.stamp = key.stamp.max(Stamp(winner.stamp.0.saturating_add(1)));
+    }
     match key.to_address() {
         _ if winner.is_some_and(|winner| winner.rank() >= key.rank()) => Vec::new(),
         Some(destination) => first.encode_late_move(board, destination),

@@ -50,9 +50,7 @@ pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
-pub(crate) use late_separation::{
-    build_late_separation, has_missing_task, has_separated_task, may_have_lost_task,
-};
+pub use late_separation::{build_late_separation, has_missing_task, has_separated_task, may_have_lost_task};
 pub use lost_moves::list_current_conflicts;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};

@@ -27,6 +27,8 @@ pub(super) struct MergedTask {
     pub created: Stamp,
     /// The location key of that slot.
     pub arrival: Address,
+    /// The stamp of the entry that gave it that slot, if a late separation has found one.
+    pub separated: Option<Stamp>,
 }
 
 /// The slices that give each task in `merged` on `board` but one a birth and a slot of its own, and give every task its
@@ -36,7 +38,9 @@ pub(super) fn build_separation(
     (board, merged): (BoardId, &SlotData<'_>),
     log: &[LoggedOperation<'_>],
 ) -> Vec<(BoardId, Vec<u8>)> {
-    let log = SharedLog::new(log, merged.incarnation);
+    let mut log = SharedLog::new(log, merged.incarnation);
+    // A late separation of this slot must choose the same values.
+    log.trace_paths();
     let mut tasks = log.list_arrived_tasks(board);
     // `merged` has the greatest create stamp.
     let kept = tasks.iter().map(|(origin, created)| (*created, *origin)).max();
@@ -44,7 +48,8 @@ pub(super) fn build_separation(
     tasks.remove(&kept);
     // The later arrival gets the suffix, so `merged` keeps the id that clients know.
     let arrival = Address { stamp: Stamp(winner.stamp.0.saturating_add(1)), board };
-    let tasks = tasks.into_iter().map(|(origin, created)| MergedTask { origin, created, arrival });
+    let tasks =
+        tasks.into_iter().map(|(origin, created)| MergedTask { origin, created, arrival, separated: None });
     separate_tasks(boards, merged.key(), &log, Some((board, merged, kept)), &Vec::from_iter(tasks))
 }
 
@@ -61,16 +66,21 @@ pub(super) fn separate_tasks(
     let find_owner = |origins: &[Option<BoardId>]| match kept {
         Some((.., kept)) if origins.is_empty() || origins.contains(&Some(kept)) => Some(kept),
         Some(_) => find_only_value(origins.iter().copied()).flatten(),
-        None => (tasks.iter().filter(|task| origins.contains(&Some(task.origin))))
-            .max_by_key(|task| (task.created, task.origin))
-            .map(|task| task.origin),
+        None => {
+            let candidates = tasks.iter().filter(|task| origins.contains(&Some(task.origin)));
+            let last =
+                candidates.max_by_key(|task| (task.separated.unwrap_or(Stamp(u64::MAX)), task.created))?;
+            // A task that is not among `tasks` was deleted or succeeded while it had the key.
+            let is_listed = |origin: &Option<BoardId>| tasks.iter().any(|task| Some(task.origin) == *origin);
+            (last.separated.is_none() || origins.iter().all(is_listed)).then_some(last.origin)
+        }
     };
     let collect_fields = |origin| log.collect_fields(|origins| find_owner(origins) == Some(origin));
     let own_fields = kept.map(|(.., origin)| collect_fields(origin)).unwrap_or_default();
     let marks = Vec::from_iter(tasks.iter().map(|task| format_name(SEPARATED_PREFIX, task.origin)));
     let get_old_slot = |board: BoardId| Some(boards.get(&board)?.get_slot_by_key(key)?.parse());
     let (mut old_fields, mut operations) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
-    for (&MergedTask { origin, created, arrival }, mark) in tasks.iter().zip(&marks) {
+    for (&MergedTask { origin, created, arrival, .. }, mark) in tasks.iter().zip(&marks) {
         let (board, mut task) = log.find_separated(boards, key, origin).unwrap_or_else(|| {
             let birth = get_separated_birth(arrival.board, origin);
             (arrival.board, SlotData { id: key.id, birth, ..SlotData::default() })
@@ -217,7 +227,7 @@ impl<'l, 'a> SharedLog<'l, 'a> {
     }
 
     /// The origin of the task that `logged` creates or brings to its board, if only one create fits its values.
-    fn find_origin(&self, logged: &LoggedOperation<'_>) -> Option<BoardId> {
+    pub fn find_origin(&self, logged: &LoggedOperation<'_>) -> Option<BoardId> {
         let content = match &logged.operation.effect {
             Effect::Create { .. } => return Some(logged.board),
             Effect::MoveIn { content } => content,

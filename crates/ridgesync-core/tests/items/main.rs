@@ -7,6 +7,7 @@ mod network;
 mod path_compression;
 mod released_rules;
 mod repair_model;
+mod separations;
 mod successors;
 mod transactions;
 mod upgrades;

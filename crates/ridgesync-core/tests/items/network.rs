@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex,
-    Value, build_repair_with_limit, build_restoration, build_slices, coalesce_entries, collect_slices,
-    compress_paths, list_current_conflicts, needs_restoration, parse_slice, validate_slice,
+    Value, build_late_separation, build_repair_with_limit, build_restoration, build_slices, coalesce_entries,
+    collect_slices, compress_paths, has_missing_task, has_separated_task, list_current_conflicts,
+    may_have_lost_task, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -36,6 +37,8 @@ pub struct Device {
     is_archive: bool,
     task_index: TaskIndex,
     last_stamp: Stamp,
+    /// The size of `applied` when the log was last searched for restorations.
+    searched_count: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -59,6 +62,7 @@ impl Network {
             is_archive: false,
             task_index: TaskIndex::new(false),
             last_stamp: Stamp(0),
+            searched_count: 0,
         });
         Self {
             devices: devices.collect(),
@@ -269,7 +273,10 @@ impl Network {
             self.append_repair(device, collect_slices(operations));
         }
         self.append_repair(device, repair);
-        self.append_repair(device, self.build_next_restoration(device));
+        let Device { applied, searched_count, .. } = &mut self.devices[device];
+        if std::mem::replace(searched_count, applied.len()) != applied.len() {
+            self.append_repair(device, self.build_next_restoration(device));
+        }
         self.repair_depth -= 1;
     }
 
@@ -278,19 +285,26 @@ impl Network {
             return Vec::new();
         };
         let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
-        let mut restorations =
-            slots.filter(|(board, slot)| needs_restoration(boards, *board, slot)).map(|(board, slot)| {
-                let mut log = Vec::new();
-                for LoggedEntry { stamp, slices, .. } in applied.iter().map(|&index| &self.log[index]) {
-                    for (board, slice) in slices {
-                        let operations = parse_slice(slice).filter(|other| other.key() == slot.key());
-                        log.extend(
-                            operations.map(|operation| LoggedOperation::new(*board, *stamp, operation)),
-                        );
+        let mut restorations = slots.filter_map(|(board, slot)| {
+            let needs_restoration = needs_restoration(boards, board, slot);
+            let may_lack_task = || may_have_lost_task(slot) && has_missing_task(boards, slot.key());
+            if !(needs_restoration || has_separated_task(slot) || may_lack_task()) {
+                return None;
+            }
+            let (mut log, mut namesake_log) = (Vec::new(), Vec::new());
+            for LoggedEntry { stamp, slices, .. } in applied.iter().map(|&index| &self.log[index]) {
+                for (board, slice) in slices {
+                    for operation in parse_slice(slice).filter(|other| other.item == slot.key().id) {
+                        let log = if operation.key() == slot.key() { &mut log } else { &mut namesake_log };
+                        log.push(LoggedOperation::new(*board, *stamp, operation));
                     }
                 }
-                build_restoration(boards, (board, slot.key()), &log, true).slices
-            });
+            }
+            let slices =
+                needs_restoration.then(|| build_restoration(boards, (board, slot.key()), &log, true).slices);
+            (slices.filter(|slices| !slices.is_empty()))
+                .or_else(|| build_late_separation(boards, (board, slot.key()), &log, &namesake_log))
+        });
         restorations.find(|slices| !slices.is_empty()).unwrap_or_default()
     }
 

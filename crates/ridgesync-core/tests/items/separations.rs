@@ -1,0 +1,88 @@
+//! Two tasks of release 0.3 with one id merge, and an archive separates them.
+
+use ridgesync_core::BoardId;
+use ridgesync_core::items::Operation;
+use serde_json::{Value, json};
+
+use crate::network::*;
+
+const V: BoardId = BoardId(4);
+const W: BoardId = BoardId(5);
+
+/// Device 0 is an archive, and device 3 has not seen that task 1 from W and task 2 from X have both moved to Y.
+fn create_merging_network() -> Network {
+    let mut network = Network::new(&[[V, W, X, Y, Z]; 4]);
+    network.make_archive(0);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    network.commit(0, &[create_task(W, "t", &[("task", 1), ("a", 1)])]);
+    network.commit(0, &[create_task(X, "t", &[("task", 2), ("a", 2)])]);
+    network.deliver_all();
+    (0..4).for_each(|device| network.upgrade(device));
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.commit(2, &[move_task(X, "t", Y)]);
+    network
+}
+
+/// The board and the value of `a` of each task on every device, ascending by task.
+fn list_tasks(network: &mut Network) -> Value {
+    network.deliver_until_converged();
+    let lists = network.devices.iter().map(|device| {
+        let items = device.boards.iter().flat_map(|(&board, state)| {
+            state.items(board).map(move |(_, item)| json!([item.fields["task"], board.0, item.fields["a"]]))
+        });
+        let mut items = Vec::from_iter(items);
+        items.sort_by_key(Value::to_string);
+        items
+    });
+    let mut lists = Vec::from_iter(lists);
+    lists.dedup();
+    assert_eq!(lists.len(), 1, "{lists:?}");
+    json!(lists[0])
+}
+
+#[test]
+fn a_delete_or_a_succession_of_one_task_leaves_the_other() {
+    for (operation, expected) in [
+        (delete_item(W, "t"), json!([[2, Y.0, 2]])),
+        (move_task(W, "t", X), json!([[1, X.0, 1], [2, Y.0, 2]])),
+    ] {
+        let mut network = create_merging_network();
+        network.commit(2, std::slice::from_ref(&operation));
+        // The archive gets all in one step, so it never shows the merged slot.
+        (0..network.log.len()).for_each(|index| network.apply_entries(0, index));
+        assert_eq!(list_tasks(&mut network), expected, "{operation:?}");
+    }
+}
+
+/// The tasks after the separation of the merged slot, which has moved on to Z, and a late `operation` by device 3.
+fn run_late_operation(operation: Operation) -> Value {
+    let mut network = create_merging_network();
+    network.deliver(1, network.log.len() - 1);
+    network.commit(1, &[move_task(Y, "t", Z)]);
+    network.deliver(0, network.log.len() - 1);
+    network.commit(3, &[operation]);
+    list_tasks(&mut network)
+}
+
+#[test]
+fn a_late_operation_changes_only_its_own_task() {
+    for (operation, expected) in [
+        (set_field(W, "t", "a", Some(7)), json!([[1, Y.0, 7], [2, Z.0, 2]])),
+        (set_field(X, "t", "a", Some(7)), json!([[1, Y.0, 1], [2, Z.0, 7]])),
+        (move_task(W, "t", V), json!([[1, V.0, 1], [2, Z.0, 2]])),
+        (move_task(X, "t", V), json!([[1, Y.0, 1], [2, V.0, 2]])),
+        (delete_item(W, "t"), json!([[2, Z.0, 2]])),
+        (delete_item(X, "t"), json!([[1, Y.0, 1]])),
+    ] {
+        assert_eq!(run_late_operation(operation.clone()), expected, "{operation:?}");
+    }
+}
+
+#[test]
+fn the_edits_of_the_kept_task_stay_off_the_other_after_its_delete() {
+    let mut network = create_merging_network();
+    network.deliver_until_converged();
+    network.commit(0, &[set_field(Y, "t", "a", Some(7))]);
+    network.commit(0, &[delete_item(Y, "t")]);
+    assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1]]));
+}
