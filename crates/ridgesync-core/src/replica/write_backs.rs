@@ -48,13 +48,12 @@ impl<S: Store> Replica<S> {
         if !retries.is_empty() {
             self.store.scan_dots(&state.visible, &mut |entry| retries.observe_entry(entry))?;
         }
-        let targets = state.added.overwrites.iter().map(|overwrite| overwrite.target.clone()).collect();
         for slices in retries.build_write_backs(&state.boards) {
             let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
             self.append_entry(stamp, None, &slices)?;
             self.has_unchecked_changes = true;
         }
-        self.record(Event::OverwritesChecked(targets)).map(|()| true)
+        self.record(Event::OverwritesChecked).map(|()| true)
     }
 
     /// The visible own entries with a request hash, grouped by that hash, their values and their additions.

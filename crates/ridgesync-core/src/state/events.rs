@@ -134,8 +134,8 @@ pub(crate) enum Event {
     CopyHolderRemoved(DeviceId),
     /// A request that may be a repeated one overwrites these versions.
     VersionsOverwritten(Vec<crate::writes::Overwrite>),
-    /// The overwrites of these targets need no further write-back.
-    OverwritesChecked(std::collections::BTreeSet<crate::writes::WriteTarget>),
+    /// The recorded overwrites need no further write-back.
+    OverwritesChecked,
     ForeignWritesLearned(super::ForeignWrites),
     FutureAgesRemoved {
         wall_s: u64,
@@ -251,9 +251,7 @@ impl State {
                 self.added.returned_requests = self.added.returned_requests.union(&dots)
             }
             VersionsOverwritten(writes) => self.added.overwrites.extend(writes),
-            OverwritesChecked(targets) => {
-                self.added.overwrites.retain(|overwrite| !targets.contains(&overwrite.target))
-            }
+            OverwritesChecked => self.added.overwrites.clear(),
             RequestsChecked(dots) => {
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
             }

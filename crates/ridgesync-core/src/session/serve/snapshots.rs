@@ -125,7 +125,13 @@ impl SnapshotSource {
         }
         let mut parts = VecDeque::new();
         for (board, pieces, is_verified) in boards {
-            let mut name = state.names.get(&board).map(|name| name.to_string());
+            // This device can know of a rename that the snapshot lacks.
+            let first_name = state
+                .added
+                .first_names
+                .get(&board)
+                .filter(|_| pieces[0].start.is_empty() && !pieces[0].slots.is_renamed());
+            let mut name = first_name.or(state.names.get(&board)).map(|name| name.to_string());
             for (piece, is_large) in pieces.into_iter().flat_map(|piece| divide_piece(piece, !has_feature)) {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
