@@ -271,9 +271,12 @@ impl Fetch {
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
         let is_allowed = |stream| index != RELAY || takes_relay_data || (stream == NAMES && takes_names);
+        // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.
+        let ignores_urgent = self.has_finished[URGENT] && !self.has_finished[index];
         let mut requests = Vec::new();
         for &stream in STREAMS[index].iter().filter(|stream| is_allowed(**stream)) {
-            let open_streams: Vec<Stream> = self.streams.keys().copied().collect();
+            let open_streams: Vec<Stream> =
+                self.streams.keys().copied().filter(|open| !(ignores_urgent && open.is_urgent())).collect();
             let situation = Situation {
                 inputs: *inputs,
                 peer,
