@@ -1,13 +1,16 @@
-# Open: an edit on a board that has held two tasks of 0.3.0 can change the wrong one
+# An edit or a delete on a board that had held two tasks of 0.3.0 changed the wrong one
 
 **Found by** the model that fixed the late separations, with random histories of 900 such pairs.
 
-**How it showed.** Two tasks with one id moved concurrently to one board, and one was edited there. After their separation the other had the edit. In those histories 10 pairs had such a value, 4 a task on a wrong board, 3 a task that a delete of its namesake may have removed, and 1 a task twice.
+**How it showed.** Two tasks with one id moved concurrently to one board, and one was edited there. After their separation the other had the edit. A delete removed both.
 
-**Cause.** An operation on a task without a birth names only its id and its board. The archive gives it to the task that keeps the old key.
+**Cause.** An operation on a task without a birth names only its id and its board. The archive gave it to the task that keeps the old key.
 
-**Fix.** None. Choosing the task whose latest move leads to that board was considered: it would take a plain edit from the kept task whenever that moves on concurrently. The causal past of the edit decides the cases in which its author had seen only one arrival; that has not been built.
+**Fix.** The archive walks the dependencies of such an operation, and excludes each task whose arrival its author had not seen. It reads at most 131,072 entries for one task.
 
-**Test.** `edit_on_shared_board_reaches_namesake`, an expected failure.
+**Left.** An author that has seen both arrivals has edited the merged task, which stays the kept one. A successor takes over every late move of its old key, also one of the other task (`successor_takes_move_of_namesake`, an expected failure).
+Two runs of 300 pairs had 46 faults on 6bc7f62, and 8 with these fixes.
 
-**Cost.** None.
+**Test.** `edit_on_shared_board_reaches_namesake`, and `an_operation_on_the_board_of_the_merge_changes_the_task_that_its_author_saw`.
+
+**Cost.** Not measured.

@@ -11,7 +11,7 @@
 A first version read the entries that had become visible since the clock was last not ahead. The audit's campaign `two-archives` showed a write that lost to its causal past: the clock does not observe an omitted entry, on which a later one can depend.
 
 That walk fails on a trimmed or omitted entry, as after a metered catch-up. An archive repairs in the same step, so in a cut that it has shown, each task's board has all the task's stamps.
-While a stamp is over 5 minutes ahead, a catch-up or a join therefore ends with such a cut (`RepairedCut`), which tablets and gateways store and pass on. A second walk stops there. The cuts of a tablet's ages do not serve
+While a stamp is ahead, a catch-up or a join therefore ends with such a cut (`RepairedCut`), which tablets and gateways store and pass on. A second walk stops there. The cuts of a tablet's ages do not serve
 for that, since one can end just before the archive's repair, with an equal entry count.
 
 **Left.** A write takes its entry's stamp if both walks fail: the device lacks a whole entry beyond that cut, as after an interrupted catch-up or one from a 0.4.0 device, or there are more than 4,096. The second

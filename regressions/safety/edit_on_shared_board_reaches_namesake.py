@@ -1,5 +1,5 @@
 """Expected: an edit of a task never changes another task with its id (I9, I15).
-Open: two tasks of 0.3.0 move concurrently to one board. An edit there does not say which it means, and the archive's
+Once: two tasks of 0.3.0 move concurrently to one board. An edit there does not say which it means, and the archive's
 separation gives it to the one that was created last.
 """
 

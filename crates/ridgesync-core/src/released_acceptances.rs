@@ -3,12 +3,13 @@
 //! Such a field has the author's wall time, so a slot cannot tell it from one that a later conflict with the same id has
 //! followed. The dependencies in the log can.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
+use crate::causality::select_outside_past;
 use crate::items::parse_slice;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, Dot, DotSet, Stamp};
+use crate::{BoardId, Dot, Stamp};
 
 /// For each item id, its operations: the board, the stamp and the dot of the entry, and the encoding.
 type OperationLog = BTreeMap<Vec<u8>, Vec<(BoardId, Stamp, Dot, Vec<u8>)>>;
@@ -45,33 +46,12 @@ impl State {
                     && (*entry_stamp >= stamp
                         || operation.get_stamp(*entry_stamp) > acceptance.get_stamp(stamp))
             });
-            let (stamps, dots): (Vec<_>, Vec<_>) = later_writes.map(|(stamp, dot, _)| (stamp, dot)).unzip();
-            let Some(&min_stamp) = stamps.iter().min() else { continue };
-            let past = collect_causal_past(store, dot, min_stamp)?;
-            if dots.iter().all(|dot| past.contains(dot)) {
+            let writes = Vec::from_iter(later_writes.map(|(stamp, dot, _)| (dot, stamp)));
+            let unseen = select_outside_past(store, dot, &writes, &mut { u64::MAX })?;
+            if !writes.is_empty() && unseen.is_some_and(|unseen| unseen.is_empty()) {
                 slices.extend(self.boards[&board].encode_acceptance_repair(&key, stamp));
             }
         }
         Ok(slices)
     }
-}
-
-/// Entries in the causal past of `head`, including all from `min_stamp` on, as far as `store` has them whole.
-fn collect_causal_past(
-    store: &dyn StoreReader,
-    head: Dot,
-    min_stamp: Stamp,
-) -> Result<HashSet<Dot>, StoreError> {
-    let (mut past, mut unvisited) = (HashSet::new(), vec![head]);
-    while !unvisited.is_empty() {
-        let dots: DotSet = unvisited.drain(..).filter(|dot| past.insert(*dot)).collect();
-        store.scan_dots(&dots, &mut |entry| {
-            if entry.stamp > min_stamp && entry.is_whole() {
-                let predecessor =
-                    (entry.dot.sequence > 1).then(|| Dot::new(entry.dot.writer, entry.dot.sequence - 1));
-                unvisited.extend(entry.dependencies().chain(predecessor));
-            }
-        })?;
-    }
-    Ok(past)
 }

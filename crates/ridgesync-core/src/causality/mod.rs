@@ -1,6 +1,7 @@
 //! Traversals of the dependency graph: forward to extend a cut, backward to find a causal past.
 
 mod heads;
+mod precedence;
 mod prefix;
 
 use std::collections::VecDeque;
@@ -9,6 +10,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
+pub(crate) use self::precedence::select_outside_past;
 pub(crate) use self::prefix::select_prefix_by_stamp;
 use crate::store::{StoreError, StoreReader};
 use crate::{Cut, Dot, DotRange, DotSet, WriterId};

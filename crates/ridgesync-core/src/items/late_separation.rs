@@ -9,7 +9,7 @@ use smallvec::smallvec;
 
 use super::repair_scope::RepairScope;
 use super::restoration::{LoggedOperation, find_copy};
-use super::separation::{MergedTask, SharedLog, get_create_stamp, separate_tasks};
+use super::separation::{MergedTask, SharedLog, get_create_stamp, may_precede, separate_tasks};
 use super::succession::is_succession;
 use super::{
     Address, Birth, BoardMap, Content, Effect, ItemKey, ItemKind, Location, Slot, SlotData, collect_slices,
@@ -69,7 +69,7 @@ pub fn build_late_separation(
     // On a board that has held several, a delete is of the one that had the key last, once none of them has it.
     let is_deleted_by = |origin: &BoardId, delete: &LoggedOperation<'_>| {
         let mut candidates =
-            paths.iter().filter(|(_, path)| path.iter().any(|arrival| precedes(arrival, delete)));
+            paths.iter().filter(|(_, path)| path.iter().any(|arrival| may_precede(arrival, delete)));
         candidates.clone().any(|(other, _)| other == origin)
             && candidates.all(|(other, _)| {
                 other == origin
@@ -111,12 +111,17 @@ pub fn build_late_separation(
         let present = (last_arrivals.clone())
             .filter(|(origin, last)| last.board == *board && !separated.contains_key(origin))
             .max_by_key(|(_, last)| last.stamp);
-        kept = match present {
-            _ if !separated.contains_key(&mover) => Some(mover),
-            Some((origin, _)) => Some(origin),
-            // The separated task has taken over the winning move. The next call separates the others.
-            None => return Some(vec![(*board, copy.encode_overruling_delete()?)]),
+        // While the slot has its mark, `build_separation` writes its values too. Another choice would undo them without end.
+        let merged = copy.has_merged_items().then(|| log.find_kept_origin(*board)).flatten();
+        let is_unseparated = |origin: &BoardId| !separated.contains_key(origin);
+        kept = match merged {
+            Some(_) => merged.filter(is_unseparated),
+            None => Some(mover).filter(is_unseparated).or(present.map(|(origin, _)| origin)),
         };
+        // The separated task has taken over the winning move. The next call separates the others.
+        if kept.is_none() {
+            return Some(vec![(*board, copy.encode_overruling_delete()?)]);
+        }
     }
     // A successor stands for its task, also after a later move.
     let may_be_deleted = |origin: &BoardId, last: &LoggedOperation<'_>| {
@@ -124,7 +129,7 @@ pub fn build_late_separation(
             if let Some(succeeded) = find_succeeded(delete) {
                 return succeeded == *origin;
             }
-            let precedes = |arrival: &&LoggedOperation<'_>| precedes(arrival, delete);
+            let precedes = |arrival: &&LoggedOperation<'_>| may_precede(arrival, delete);
             (delete.stamp > last.stamp || is_succession(delete, namesake_log))
                 && (paths[origin].iter().any(precedes) || !paths.values().flatten().any(precedes))
         })
@@ -145,10 +150,6 @@ pub fn build_late_separation(
     });
     let kept = copy.as_ref().zip(kept).map(|((board, copy), origin)| (*board, copy, origin));
     Some(separate_tasks(boards, key, &log, kept, &Vec::from_iter(tasks)))
-}
-
-fn precedes(arrival: &LoggedOperation<'_>, delete: &LoggedOperation<'_>) -> bool {
-    arrival.board == delete.board && arrival.stamp < delete.stamp
 }
 
 /// The encoded operations, each with its board, that give the separated task whose first slot is `first` on `board` the

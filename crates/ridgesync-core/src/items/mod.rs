@@ -65,6 +65,7 @@ pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_res
 pub(crate) use restoration::{
     build_proven_takeover, build_value_restoration, has_substituted_copy, may_duplicate_successor,
 };
+pub use separation::mark_unseen_arrivals;
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };

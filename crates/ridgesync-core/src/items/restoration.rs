@@ -12,7 +12,7 @@ use super::{
     Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
     StampedField, ValueRef, collect_slices,
 };
-use crate::{BoardId, Stamp};
+use crate::{BoardId, Dot, Stamp};
 
 /// An operation in the log.
 #[derive(Debug)]
@@ -21,12 +21,27 @@ pub struct LoggedOperation<'a> {
     /// The stamp that it writes.
     pub(super) stamp: Stamp,
     pub(super) operation: SliceOperation<'a>,
+    /// The dot and the stamp of its entry.
+    pub(super) entry: (Dot, Stamp),
+    /// The entries of the arrivals on `board` that its author is known not to have seen.
+    pub(super) unseen_arrivals: Vec<Dot>,
 }
 
 impl<'a> LoggedOperation<'a> {
     /// `operation` is from the slice on `board` of an entry with `entry_stamp`.
     pub fn new(board: BoardId, entry_stamp: Stamp, operation: SliceOperation<'a>) -> Self {
-        Self { board, stamp: operation.get_stamp(entry_stamp), operation }
+        Self {
+            board,
+            stamp: operation.get_stamp(entry_stamp),
+            operation,
+            entry: (Dot::default(), entry_stamp),
+            unseen_arrivals: Vec::new(),
+        }
+    }
+
+    /// Sets the dot of its entry, which only [`mark_unseen_arrivals`](super::mark_unseen_arrivals) needs.
+    pub fn with_dot(self, dot: Dot) -> Self {
+        Self { entry: (dot, self.entry.1), ..self }
     }
 
     pub(crate) fn has_key(&self, key: ItemKey<'_>) -> bool {

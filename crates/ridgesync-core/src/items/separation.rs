@@ -12,7 +12,7 @@ use super::{
     collect_slices,
 };
 use crate::serialization::compute_hash;
-use crate::{BoardId, Stamp};
+use crate::{BoardId, Dot, Stamp};
 
 /// The operations of clients on one incarnation of a key without a birth, which several items can share.
 pub(super) struct SharedLog<'l, 'a> {
@@ -42,9 +42,9 @@ pub(super) fn build_separation(
     // A late separation of this slot must choose the same values.
     log.trace_paths();
     let mut tasks = log.list_arrived_tasks(board);
-    // `merged` has the greatest create stamp.
-    let kept = tasks.iter().map(|(origin, created)| (*created, *origin)).max();
-    let (Some((_, kept)), Some(winner)) = (kept, merged.location()) else { return Vec::new() };
+    let (Some(kept), Some(winner)) = (log.find_kept_origin(board), merged.location()) else {
+        return Vec::new();
+    };
     tasks.remove(&kept);
     // The later arrival gets the suffix, so `merged` keeps the id that clients know.
     let arrival = Address { stamp: Stamp(winner.stamp.0.saturating_add(1)), board };
@@ -210,6 +210,12 @@ impl<'l, 'a> SharedLog<'l, 'a> {
         find_only_value(arrivals.map(|logged| self.find_origin(logged))).flatten()
     }
 
+    /// The task that keeps a merged slot on `board`: the one with the greatest create stamp, which that slot has.
+    pub fn find_kept_origin(&self, board: BoardId) -> Option<BoardId> {
+        let tasks = self.list_arrived_tasks(board).into_iter();
+        tasks.max_by_key(|&(origin, created)| (created, origin)).map(|(origin, _)| origin)
+    }
+
     /// The origin and the create stamp of each task that has moved to `board` after the last departure and delete there.
     fn list_arrived_tasks(&self, board: BoardId) -> BTreeMap<BoardId, Stamp> {
         let operations = self.operations.iter().filter(|logged| logged.board == board);
@@ -256,21 +262,22 @@ impl<'l, 'a> SharedLog<'l, 'a> {
     }
 
     /// The latest write to each field, of those whose possible origins satisfy `is_selected`. A `set` can be on any task
-    /// that had reached its board by then.
+    /// that its author may have seen on its board.
     fn collect_fields(
         &self,
         is_selected: impl Fn(&[Option<BoardId>]) -> bool,
     ) -> BTreeMap<&'a [u8], StampedField<'a>> {
         let mut arrivals = BTreeMap::<BoardId, Vec<_>>::new();
-        for logged in &self.operations {
-            if is_arrival(logged) {
-                arrivals.entry(logged.board).or_default().push((logged.stamp, self.find_origin(logged)));
-            }
+        for logged in self.list_arrivals() {
+            arrivals.entry(logged.board).or_default().push((logged, self.find_origin(logged)));
         }
         let mut fields = BTreeMap::new();
         for logged in &self.operations {
-            let earlier =
-                arrivals.get(&logged.board).into_iter().flatten().filter(|(stamp, _)| *stamp <= logged.stamp);
+            let earlier = arrivals
+                .get(&logged.board)
+                .into_iter()
+                .flatten()
+                .filter(|(arrival, _)| may_precede(arrival, logged));
             let origins: Vec<_> = match self.find_origin(logged) {
                 None => earlier.map(|(_, origin)| *origin).collect(),
                 origin => vec![origin],
@@ -286,6 +293,43 @@ impl<'l, 'a> SharedLog<'l, 'a> {
         }
         fields
     }
+}
+
+/// Tells the edits and deletes in `log`, the operations on one key without a birth, which earlier arrivals on their board
+/// their authors had not seen. For the entry of such an operation and those of the arrivals, `select_unseen` returns the ones
+/// that are known to be outside its causal past. It is called only if several tasks have had the key.
+pub fn mark_unseen_arrivals<E>(
+    log: &mut [LoggedOperation<'_>],
+    mut select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Vec<Dot>, E>,
+) -> Result<(), E> {
+    let creates = log.iter().filter(|logged| matches!(logged.operation.effect, Effect::Create { .. }));
+    if find_only_value(creates.map(|create| create.board)).is_some() {
+        return Ok(());
+    }
+    let mut indices = Vec::from_iter(0..log.len());
+    indices.sort_by_key(|&index| log[index].entry.1);
+    for index in indices {
+        let (logged, effect) = (&log[index], &log[index].operation.effect);
+        if !effect.is_delete() && !matches!(effect, Effect::Update { .. }) {
+            continue;
+        }
+        let arrivals = log.iter().filter(|other| is_arrival(other) && may_precede(other, logged));
+        let arrivals = Vec::from_iter(arrivals.map(|arrival| arrival.entry));
+        if arrivals.len() > 1 {
+            let unseen = select_unseen(logged.entry.0, &arrivals)?;
+            if unseen.len() < arrivals.len() {
+                log[index].unseen_arrivals = unseen;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether the author of `logged` may have seen `arrival` on its board.
+pub(super) fn may_precede(arrival: &LoggedOperation<'_>, logged: &LoggedOperation<'_>) -> bool {
+    arrival.board == logged.board
+        && arrival.stamp <= logged.stamp
+        && !logged.unseen_arrivals.contains(&arrival.entry.0)
 }
 
 fn is_arrival(logged: &LoggedOperation<'_>) -> bool {

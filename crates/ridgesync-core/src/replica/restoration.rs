@@ -5,12 +5,13 @@
 use std::collections::BTreeMap;
 
 use super::Replica;
+use crate::causality::select_outside_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
     build_late_separation, build_orphan_repair, build_proven_takeover, build_restoration,
     build_value_restoration, can_identify_orphan, has_missing_task, has_separated_task, has_substituted_copy,
-    is_orphan, may_duplicate_successor, may_have_late_delete, may_have_lost_task, needs_restoration,
-    parse_slice, visit_changed_slots,
+    is_orphan, mark_unseen_arrivals, may_duplicate_successor, may_have_late_delete, may_have_lost_task,
+    needs_restoration, parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
@@ -187,11 +188,18 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             let key = ItemKey { id: &id, birth };
-            let (log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
-                .filter_map(|(board, stamp, _, bytes)| {
-                    Some(LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?))
+            let (mut log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
+                .filter_map(|(board, stamp, dot, bytes)| {
+                    Some(LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?).with_dot(*dot))
                 })
                 .partition(|logged| logged.has_key(key));
+            if birth == Birth::Unknown && is_log_complete && self.state.is_archive {
+                let mut remaining_count = MAX_SCANNED_COUNT.into();
+                mark_unseen_arrivals(&mut log, |head, arrivals| {
+                    select_outside_past(&self.store, head, arrivals, &mut remaining_count)
+                        .map(Option::unwrap_or_default)
+                })?;
+            }
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration =
                     self.build_next_restoration((board, key), &log, &namesake_log, is_log_complete);

@@ -19,14 +19,13 @@ impl State {
         cuts.max_by_key(|known| known.count_dots())
     }
 
-    /// The cut to name after a response that reaches `cut`, if a stamp is well ahead of `wall_s`.
-    pub fn select_repaired_cut(&self, cut: &DotSet, wall_s: u64) -> Option<DotSet> {
-        if !super::Age::is_future_time(self.counters.clock.latest.seconds(), wall_s) {
-            return None;
-        }
+    /// The cut to name after a response that leads from `base` to `cut`, if a stamp is ahead of `wall_s`. A relay does not
+    /// observe the stamps of the boards that it carries, so it passes on each cut that is new to the peer.
+    pub fn select_repaired_cut(&self, [base, cut]: [&DotSet; 2], wall_s: u64) -> Option<DotSet> {
+        let is_ahead = self.counters.clock.latest.seconds() > wall_s;
         match self.is_archive {
-            true => (!self.needs_upgrade()).then(|| self.visible.to_dots()),
-            false => self.find_repaired_cut(cut).cloned(),
+            true => (is_ahead && !self.needs_upgrade()).then(|| self.visible.to_dots()),
+            false => self.find_repaired_cut(cut).filter(|known| is_ahead || !known.is_subset(base)).cloned(),
         }
     }
 

@@ -474,3 +474,19 @@ fn a_lost_move_is_closed_on_a_device_that_shows_the_task_beyond_the_winning_boar
     assert!(network.try_converge_through_archive());
     (0..2).for_each(|device| assert_eq!(list_lost_destinations(&network, device), []));
 }
+
+#[test]
+fn a_mark_ends_the_report_of_a_later_lost_move_to_its_board() {
+    let mut network = Network::new(&[&[X, Y, Z][..], &[X, Y, Z], &[X, Y, Z], &[Y, Z]]);
+    network.make_archive(0);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver_until_converged();
+    for (device, board, to) in [(1, Y, X), (2, Y, Z), (2, Z, X), (3, Y, Z), (3, Z, Y)] {
+        network.commit(device, &[move_task(board, "t", to)]);
+    }
+    [5, 2, 4].into_iter().for_each(|index| network.deliver(0, index));
+    network.deliver(3, network.log.len() - 1);
+    assert!(network.try_converge_through_archive());
+    assert_eq!(list_lost_destinations(&network, 3), list_lost_destinations(&network, 0));
+}

@@ -6,7 +6,7 @@ use ridgesync_core::items::{
     BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex,
     Value, build_late_separation, build_repair_with_limit, build_restoration, build_slices, coalesce_entries,
     collect_slices, compress_paths, has_missing_task, has_separated_task, list_current_conflicts,
-    may_have_lost_task, needs_restoration, parse_slice, validate_slice,
+    mark_unseen_arrivals, may_have_lost_task, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -292,14 +292,25 @@ impl Network {
                 return None;
             }
             let (mut log, mut namesake_log) = (Vec::new(), Vec::new());
-            for LoggedEntry { stamp, slices, .. } in applied.iter().map(|&index| &self.log[index]) {
+            for (index, LoggedEntry { stamp, slices, .. }) in
+                applied.iter().map(|&index| (index, &self.log[index]))
+            {
+                let dot = Dot { sequence: index as u32, ..Dot::default() };
                 for (board, slice) in slices {
                     for operation in parse_slice(slice).filter(|other| other.item == slot.key().id) {
                         let log = if operation.key() == slot.key() { &mut log } else { &mut namesake_log };
-                        log.push(LoggedOperation::new(*board, *stamp, operation));
+                        log.push(LoggedOperation::new(*board, *stamp, operation).with_dot(dot));
                     }
                 }
             }
+            let Ok(()) = mark_unseen_arrivals::<std::convert::Infallible>(&mut log, |head, arrivals| {
+                let past = &self.log[head.sequence as usize].past;
+                Ok(arrivals
+                    .iter()
+                    .map(|(dot, _)| *dot)
+                    .filter(|dot| !past.contains(&(dot.sequence as usize)))
+                    .collect())
+            });
             let slices =
                 needs_restoration.then(|| build_restoration(boards, (board, slot.key()), &log, true).slices);
             (slices.filter(|slices| !slices.is_empty()))

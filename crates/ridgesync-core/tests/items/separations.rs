@@ -86,3 +86,23 @@ fn the_edits_of_the_kept_task_stay_off_the_other_after_its_delete() {
     network.commit(0, &[delete_item(Y, "t")]);
     assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1]]));
 }
+
+#[test]
+fn an_operation_on_the_board_of_the_merge_changes_the_task_that_its_author_saw() {
+    for (device, operation, expected) in [
+        (1, set_field(Y, "t", "a", Some(7)), json!([[1, Y.0, 7], [2, Y.0, 2]])),
+        (2, set_field(Y, "t", "a", Some(7)), json!([[1, Y.0, 1], [2, Y.0, 7]])),
+        (1, delete_item(Y, "t"), json!([[2, Y.0, 2]])),
+        (2, delete_item(Y, "t"), json!([[1, Y.0, 1]])),
+    ] {
+        for is_late in [false, true] {
+            let mut network = create_merging_network();
+            if is_late {
+                (0..network.log.len()).for_each(|index| network.deliver(0, index));
+            }
+            network.commit(device, std::slice::from_ref(&operation));
+            (0..network.log.len()).for_each(|index| network.apply_entries(0, index));
+            assert_eq!(list_tasks(&mut network), expected, "{operation:?} {is_late}");
+        }
+    }
+}

@@ -350,9 +350,9 @@ impl Reply {
             Request::Names(None) => state.mark_shared(&state.directory),
             _ => {}
         }
-        let select_repaired_cut = |cut: &DotSet, peer: &Peer| {
+        let select_repaired_cut = |cuts: [&DotSet; 2], peer: &Peer| {
             let is_expected = !inputs.config.is_peer_archive && peer.has_feature(features::REPAIRED_CUTS);
-            is_expected.then(|| state.select_repaired_cut(cut, inputs.now.wall_s)).flatten()
+            is_expected.then(|| state.select_repaired_cut(cuts, inputs.now.wall_s)).flatten()
         };
         match request {
             Request::CatchUp(request) => {
@@ -379,8 +379,8 @@ impl Reply {
                         self.defers_repairs = !peer.owed_repairs.is_empty();
                     }
                     peer.visible = peer.visible.union(&planned.cut);
-                    self.repaired_cut =
-                        select_repaired_cut(&planned.cut, peer).filter(|_| !self.defers_repairs);
+                    self.repaired_cut = select_repaired_cut([&request.from, &planned.cut], peer)
+                        .filter(|_| !self.defers_repairs);
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
                 }
@@ -390,7 +390,8 @@ impl Reply {
                 self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => {
-                self.repaired_cut = select_repaired_cut(&state.visible, peer).filter(|_| stream.is_urgent());
+                self.repaired_cut = select_repaired_cut([&DotSet::new(), &state.visible], peer)
+                    .filter(|_| stream.is_urgent());
                 self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
             }
             Request::Entries(request) => {
