@@ -91,6 +91,11 @@ impl Stamp {
         }
     }
 
+    /// The successor. A client's write skips it, since a write-back of the overwritten value can have it.
+    pub(crate) fn get_write_back_stamp(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
+
     /// `wall_s` must not be after this stamp.
     fn follow_in_block(self, wall_s: u64) -> Self {
         let (lead_s, successor) = (self.seconds() - wall_s, Self(self.0.saturating_add(1)));

@@ -127,7 +127,7 @@ fn build_slice<'a>(
         let overwritten =
             state.list_properties("").filter(|old| fields.iter().any(|new| new.name == old.name));
         let latest = overwritten.map(|field| field.stamp).max().unwrap_or_default();
-        WriteTime { wall_s, stamp: latest.follow_at(wall_s).min(stamp) }
+        WriteTime { wall_s, stamp: latest.get_write_back_stamp().follow_at(wall_s).min(stamp) }
     });
     let (effect, mut slice) = (Effect::Update { fields, deltas: SmallVec::new() }, Vec::new());
     SliceOperation {

@@ -30,7 +30,7 @@ pub struct SliceOperation<'a> {
     /// How many slices the author's slot had applied. A slot with the same count is not due afterwards.
     /// `None` for updates and repairs, and if the author's slot was due.
     pub stated_count: Option<u64>,
-    /// Set unless the entry's stamp has the author's wall time.
+    /// Set unless the entry's stamp has the author's wall time, and in a request that may be a retry.
     pub time: Option<WriteTime>,
     /// What changes.
     pub effect: Effect<'a>,

@@ -319,6 +319,7 @@ impl<'a> Transaction<'a> {
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
                 .fold(bound, Stamp::max)
         });
+        let overwritten = overwritten.get_write_back_stamp();
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }
 

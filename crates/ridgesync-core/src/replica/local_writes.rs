@@ -206,12 +206,12 @@ impl<S: Store> Replica<S> {
         self.run_staged(Self::repair_inconsistent_tasks)?;
         self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
         let mut clock = self.state.counters.clock;
-        let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build(&self.state, stamp, &self.future_stamps)?;
+        let mut stamp = clock.issue_stamp(now.wall_s);
+        let mut slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             if request_id.is_some() {
-                replica.record_overwritten(stamp, &slices)?;
+                stamp = replica.prepare_write_back(stamp, &mut slices)?;
             }
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Replica;
 use super::repeated_requests::negate_additions;
 use crate::delivery::Download;
+use crate::items::{SliceOperation, WriteTime, parse_slice};
 use crate::serialization::compute_hash;
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
@@ -16,13 +17,16 @@ use crate::{BoardId, Entry, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Records what the `slices` of a request are about to overwrite, if the device may already show its first commit.
-    pub(super) fn record_overwritten(
+    ///
+    /// Returns the stamp of their entry. It is then above `stamp`, which they keep writing, so that no later edit ties with
+    /// a write-back.
+    pub(super) fn prepare_write_back(
         &mut self,
         stamp: Stamp,
-        slices: &[(BoardId, Vec<u8>)],
-    ) -> Result<(), StoreError> {
+        slices: &mut [(BoardId, Vec<u8>)],
+    ) -> Result<Stamp, StoreError> {
         if knows_shown_requests(&self.state) {
-            return Ok(());
+            return Ok(stamp);
         }
         let writes = list_new_writes(stamp, slices.iter().map(|(board, slice)| (*board, &slice[..])));
         let overwrites = writes.into_iter().map(|(target, written)| Overwrite {
@@ -30,7 +34,14 @@ impl<S: Store> Replica<S> {
             target,
             written,
         });
-        self.record(Event::VersionsOverwritten(overwrites.collect()))
+        self.record(Event::VersionsOverwritten(overwrites.collect()))?;
+        let time = Some(WriteTime { wall_s: self.wall_s, stamp });
+        for (_, slice) in slices {
+            for operation in parse_slice(&std::mem::take(slice)) {
+                SliceOperation { time: operation.time.or(time), ..operation }.write(slice);
+            }
+        }
+        Ok(self.state.counters.clock.issue_successor())
     }
 
     /// Writes back what the retries among the recorded requests have overwritten. Returns whether the state changed.

@@ -31,7 +31,7 @@ pub(super) fn build_write_back<'a>(
                     (name, Some(value)) => fields.push(Field { name: name?, value: value.parse_field()? }),
                 }
             }
-            let stamp = Stamp(operation.get_stamp(entry.stamp).0.saturating_add(1));
+            let stamp = operation.get_stamp(entry.stamp).get_write_back_stamp();
             let effects = match origin {
                 None if fields.is_empty() => continue,
                 None => vec![(board, Effect::Update { fields, deltas: SmallVec::new() })],

@@ -429,3 +429,29 @@ fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction(
     );
     assert!(results.into_iter().flatten().sum::<usize>() >= 300, "too few retries have committed");
 }
+
+#[test]
+fn an_edit_that_directly_follows_a_retry_beats_its_write_back() {
+    for (lead_s, lag_s) in [(0, 0), (86_400, 0), (86_400, 60)] {
+        let (mut fleet, backup) = create_fleet();
+        let [request, edit, last_edit] =
+            ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
+        commit_history(&mut fleet, &[(TABLET, &request)]);
+        fleet.now.wall_s += lead_s;
+        commit_request(&mut fleet, MATE, &edit, "edit");
+        fleet.now.wall_s -= lead_s;
+        fleet.meet_all();
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.run_meeting(TABLET, MATE, true);
+        fleet.now.wall_s -= lag_s;
+        fleet.commit(MATE, last_edit);
+        fleet.now.wall_s += lag_s;
+        fleet.run_meeting(TABLET, ARCHIVE, true);
+        assert_eq!(
+            find_outcome(&mut fleet, "t"),
+            Some(('X', json!("done"))),
+            "lead_s {lead_s}, lag_s {lag_s}"
+        );
+    }
+}

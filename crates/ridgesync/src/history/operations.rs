@@ -32,12 +32,13 @@ pub(super) fn list_edits<'a>(
 }
 
 /// Whether an archive of release 0.4 wrote `operation` in place of a written-off value. A client's operation has a time only
-/// if its clock is behind the stamp of `entry`, and never writes a stamp from before that time.
+/// if its clock is behind the stamp of `entry` or it writes the preceding stamp, and never writes a stamp from before that time.
 fn is_substitute_update(entry: EntryRef<'_>, operation: &SliceOperation<'_>) -> bool {
     matches!(operation.effect, Effect::Update { .. })
-        && operation
-            .time
-            .is_some_and(|time| time.wall_s >= entry.stamp.seconds() || time.stamp.seconds() < time.wall_s)
+        && operation.time.is_some_and(|time| {
+            let is_preceding = entry.stamp.0.checked_sub(1) == Some(time.stamp.0);
+            (time.wall_s >= entry.stamp.seconds() && !is_preceding) || time.stamp.seconds() < time.wall_s
+        })
 }
 
 /// Whether an archive wrote `operation` in place of a written-off create. Its stamp is below that of any clock.
