@@ -1,13 +1,18 @@
-# An import counted a tablet's additions twice
+# An import counts a tablet's additions twice, if `add` began the counter
 
 **Found by** an independent model tester of the clients, who read the fix of imports.
 
-**How it showed.** A tablet began a counter with `add`, and its export was imported on an archive before its transactions arrived. Every device showed twice the count.
+**How it showed.** A tablet began a counter with `add`, and its export was imported on an archive before its transactions arrived. Every device showed twice the count, as with 0.4.0.
 
-**Cause.** Such a counter has no initial value, so the import's counted, although its create had lost. That value already included the additions.
+**Cause.** Such a counter has no initial value, so the import's counts, although its create has lost. That value already includes the additions.
 
-**Fix.** An import's initial values do not count if the item's create is older by the wall clocks. A first fix removed them after any other create, which turned a count of 37 into -3 when that create came a day later; a tester of the fix found that. The rule now applies on reading, so it does not depend on the order of arrival.
+**Fix.** Open. Two attempts were undone, and testers of the fixes found each fault:
 
-**Test.** `import_doubles_added_counter`, `later_create_zeroes_imported_count` and `tests/meetings/imports.rs`.
+1. Removing the initial values of an import that loses turned a count of 37 into -3 when the other create came a day later.
+2. Ignoring them on reading, if the item is older than the import, did the same to a counter that only the import has. It also changed a flag of the slot that the codec's checksum covers, so 0.4.0 could not join the board.
 
-**Cost.** A counter that only the import of an older item has starts at 0. A device of 0.4.0 shows the doubled count until it is upgraded. Not measured.
+A counter keeps only the sum of its additions, so no device can tell those before the import from those after it. Sync the tablet before importing its export, or correct the count.
+
+**Test.** `import_doubles_added_counter` is expected to fail. `later_create_zeroes_imported_count` and `voided_import_count_blocks_join_on_0_4` show the faults of the attempts.
+
+**Cost.** None.

@@ -1,5 +1,5 @@
 """Expected: an import never changes an existing item: it keeps its counts, also if it has not arrived (C16).
-Without the fix: a counter that `add` began has no initial stamp, so the import's value is added to it.
+0.4.0 and 0.5.0: a counter that `add` began has no initial stamp, so the import's value is added to it.
 """
 
 from support.case import IS_CONTROL, check_condition

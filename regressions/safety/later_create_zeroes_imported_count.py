@@ -1,5 +1,5 @@
 """Expected: a saved count survives a concurrent create of its supply that lacks that counter (B1, I11).
-Without the fix: the imported count becomes 0, so the draws from it leave a negative count.
+An undone fix: the imported count becomes 0, so the draws from it leave a negative count.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -203,7 +203,7 @@ fn find_field<'a>(data: &SlotData<'a>, name: &str) -> ValueRef<'a> {
 }
 
 fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
-    let counter = data.list_counters().find(|counter| counter.name == name.as_bytes());
+    let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
     counter.map(|counter| ValueRef::Int(counter.value()))
 }
 
@@ -234,7 +234,7 @@ fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: 
         ValueRef::Text(text) => String::from_utf8_lossy(text),
         other => serde_json::json!(other.to_value()).to_string().into(),
     });
-    let counts = data.list_counters().map(|counter| counter.value().to_string().into());
+    let counts = data.counters.iter().map(|counter| counter.value().to_string().into());
     search.is_match(id.into_iter().chain(values).chain(counts))
 }
 

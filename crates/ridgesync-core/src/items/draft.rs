@@ -56,14 +56,13 @@ impl<'a> Draft<'a> {
         data.remove_merge_mark();
         // A move is later than the minimum version of the location.
         data.content.absent.retain(|absent| Target::parse(absent.name) != Some(Target::Location));
-        let mut draft = Self { incarnation: data.incarnation, ..Self::new(id, stamp) };
-        for counter in data.list_counters() {
+        let mut draft = Self { incarnation: data.incarnation, content: data.content, ..Self::new(id, stamp) };
+        for counter in data.counters {
             draft.counters.insert(
                 counter.name,
                 DraftCounter { before: counter.exact_value(), ..DraftCounter::default() },
             );
         }
-        draft.content = data.content;
         draft.has_supply_birth = matches!(data.birth, Birth::Supply { .. });
         draft.initial_size = draft.measure_size();
         draft

@@ -1,6 +1,6 @@
-//! The stamps of imports, which are below those of all ordinary writes, and the rules that treat them differently.
+//! The stamps of imports, which are below those of all ordinary writes.
 
-use super::{Counter, Slot, SlotData};
+use super::Slot;
 use crate::Stamp;
 
 /// The stamp of an import at the latest wall time. Second 0 marks a slot without a create, or the substitute for a
@@ -28,21 +28,5 @@ impl Slot {
     /// The stamp of the winning create, move or delete. That of an import is replaced by its wall time.
     pub(super) fn get_arrival_stamp(&self) -> Option<Stamp> {
         self.parse().location().map(|key| key.stamp.resolve_import_time())
-    }
-}
-
-impl<'a> SlotData<'a> {
-    /// The counters with the values that count. An import's initial value does not if the item is older than the import,
-    /// since it may include the additions to that item.
-    pub fn list_counters(&self) -> impl Iterator<Item = Counter<'a>> {
-        let created = self.content.created;
-        self.counters.iter().map(move |&counter| {
-            let is_void = counter.initial_stamp != created
-                && counter
-                    .initial_stamp
-                    .to_import_time()
-                    .is_some_and(|time_s| created.resolve_import_time().seconds() <= time_s);
-            Counter { initial: if is_void { 0 } else { counter.initial }, ..counter }
-        })
     }
 }

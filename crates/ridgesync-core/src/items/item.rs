@@ -184,8 +184,7 @@ impl SlotData<'_> {
             fields: (self.content.fields.iter())
                 .filter_map(|field| Some((to_str(field.name).to_owned(), field.value.to_value()?)))
                 .collect(),
-            counters: self
-                .list_counters()
+            counters: (self.counters.iter())
                 .map(|counter| (to_str(counter.name).to_owned(), counter.value()))
                 .collect(),
             changed: self.list_stamps().max().unwrap_or_default(),
@@ -198,7 +197,7 @@ impl SlotData<'_> {
             output.push(0);
             Field { name: field.name, value: field.value }.write(Stamp(0), output);
         }
-        for counter in self.list_counters() {
+        for counter in &self.counters {
             output.push(1);
             Amount { name: counter.name, value: counter.value() }.write(Stamp(0), output);
         }
@@ -239,7 +238,7 @@ impl Slot {
                 });
             }
         }
-        for counter in data.list_counters().filter(|counter| winner == Some(board) && counter.value() < 0) {
+        for counter in data.counters.iter().filter(|counter| winner == Some(board) && counter.value() < 0) {
             let (counter, value) = (to_str(counter.name).to_owned(), counter.value());
             conflicts.push(Conflict::NegativeCount { item: get_id(), counter, value });
         }

@@ -246,7 +246,7 @@ impl<'a> SlotData<'a> {
     pub(super) fn write(&self, board: BoardId, buffer: &mut Vec<u8>) {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         let may_have_conflict = self.locations.iter().any(Location::has_lost)
-            || self.list_counters().any(|counter| counter.exact_value() < 0)
+            || self.counters.iter().any(|counter| counter.exact_value() < 0)
             || self.has_merged_items();
         let address = Location::find_winning_address(&self.locations);
         let has_extension = self.content.has_addresses();

@@ -314,7 +314,8 @@ impl<'a> Transaction<'a> {
             let keys = namesakes.flat_map(|slot| slot.parse().locations).map(|key| key.stamp);
             // A count below zero may be accepted up to the stamp of its last addition.
             let counters = data
-                .list_counters()
+                .counters
+                .iter()
                 .filter(|counter| counter.value() < 0 && item.draft.adds_to(counter.name));
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
                 .fold(bound, Stamp::max)

@@ -31,14 +31,14 @@ fn a_later_import_loses_to_an_earlier_create_and_to_an_earlier_import() {
 }
 
 #[test]
-fn an_import_takes_neither_the_id_nor_the_additions_of_an_item_that_has_not_arrived() {
+fn an_import_changes_neither_the_id_nor_the_count_of_an_item_that_has_not_arrived() {
     let mut fleet = Fleet::new(&["*", "XY"]);
     let [board, source] = ['X', 'Y'].map(|name| fleet.boards[&name]);
     for operation in [
         json!({"op": "create", "board": source, "item": "task", "fields": {"status": "done"}}),
         json!({"op": "move", "board": source, "item": "task", "to": board}),
         json!({"op": "create", "board": board, "item": "pump", "counters": {"count": 40}}),
-        json!({"op": "add", "board": board, "item": "pump", "counter": "damaged", "delta": 5}),
+        json!({"op": "add", "board": board, "item": "pump", "counter": "count", "delta": 5}),
     ] {
         fleet.commit(1, json!([operation]));
     }
@@ -50,7 +50,7 @@ fn an_import_takes_neither_the_id_nor_the_additions_of_an_item_that_has_not_arri
     fleet.pass_time(60);
     let creates = json!([
         {"op": "create", "board": board, "item": "task", "fields": {"status": "open"}},
-        {"op": "create", "board": board, "item": "pump", "counters": {"count": 40, "damaged": 5}},
+        {"op": "create", "board": board, "item": "pump", "counters": {"count": 45}},
     ]);
     let creates: Vec<Operation> = serde_json::from_value(creates).unwrap();
     fleet.replicas[0].commit_import(&creates, fleet.now).unwrap();

@@ -16,7 +16,7 @@ pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
         }
     }
     output.extend_from_slice(br#"},"counters":{"#);
-    for counter in slot.list_counters() {
+    for counter in &slot.counters {
         write_key(output, counter.name);
         write_json(output, &counter.value());
     }
