@@ -485,8 +485,12 @@ fn a_mark_ends_the_report_of_a_later_lost_move_to_its_board() {
     for (device, board, to) in [(1, Y, X), (2, Y, Z), (2, Z, X), (3, Y, Z), (3, Z, Y)] {
         network.commit(device, &[move_task(board, "t", to)]);
     }
-    [5, 2, 4].into_iter().for_each(|index| network.deliver(0, index));
+    for index in [5, 2, 4] {
+        network.deliver(0, index);
+        network.repair(0);
+    }
     network.deliver(3, network.log.len() - 1);
+    assert_eq!(list_lost_destinations(&network, 3), []);
     assert!(network.try_converge_through_archive());
     assert_eq!(list_lost_destinations(&network, 3), list_lost_destinations(&network, 0));
 }
