@@ -8,6 +8,9 @@
 
 **Fix.** A mark also removes the flags of the higher, losing keys of its board, which it stands for.
 
-**Test.** `repaired_loss_stays_on_mover`.
+**Test.** `repaired_loss_stays_on_mover`, and `a_mark_ends_the_report_of_a_later_lost_move_to_its_board`.
 
 **Cost.** None.
+
+**Left.** With 9,000 seeds instead of 2,000, the item model finds 8 executions with a false, missing or differing mark, also without this fix. They are not traced, and not shown on real nodes. At least three have a
+flag for another board on a due slot, which a tablet that keeps meeting an archive never repairs.
