@@ -7,7 +7,8 @@
 **Cause.** Retention checkpoints are dated no earlier than the latest archive time. The first delivery under the reset clock removed that time for being in the future, so the next checkpoint had the reset time.
 
 **Fix.** The removed time still dates checkpoints, until the present clock has run for a retention period. It cannot count for good, since the archive's clock may have been the wrong one.
+A second tester found that a second reset replaced it by a time that the first had limited. The greater one now stays.
 
-**Test.** `meeting_with_reset_clock_empties_relay`.
+**Test.** `meeting_with_reset_clock_empties_relay` and `second_clock_reset_empties_relay`.
 
 **Cost.** After all clocks are set back, history expires up to one retention period later.

@@ -116,15 +116,17 @@ impl State {
     }
 
     pub(super) fn remove_future_ages(&mut self, wall_s: u64) {
-        self.added.removed_news_s = self.get_latest_news_s().map(|news_s| (news_s, wall_s));
+        // After an earlier reset, the latest age is limited by the reset clock.
+        let news_s = self.get_latest_news_s().max(self.added.removed_news_s.map(|(news_s, _)| news_s));
+        self.added.removed_news_s = news_s.map(|news_s| (news_s, wall_s));
         self.ages.retain(|(age, _)| age.time_s <= wall_s);
     }
 
-    /// The time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
+    /// Returns the time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
     /// is not before the latest archive time. A removed one counts until the present clock has run for `retention_s`.
-    pub fn get_expiry_clock_s(&self, wall_s: u64, retention_s: u64) -> u64 {
-        let removed =
-            self.added.removed_news_s.filter(|(_, removal_s)| wall_s.abs_diff(*removal_s) < retention_s);
+    pub fn update_expiry_clock(&mut self, wall_s: u64, retention_s: u64) -> u64 {
+        self.added.removed_news_s.take_if(|(_, removal_s)| wall_s.abs_diff(*removal_s) >= retention_s);
+        let removed = self.added.removed_news_s;
         removed.map(|(news_s, _)| news_s).into_iter().chain(self.get_latest_news_s()).fold(wall_s, u64::max)
     }
 
