@@ -235,8 +235,10 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [unshared-board-count](bug-unshared-board-count.md) | U6, U7: `unshared_board_count` was wrong in both directions |
 | [search-matches-generated-ids](bug-search-matches-generated-ids.md) | U8: the console's search matched ids that it never shows |
 | [lost-move-has-no-title](bug-lost-move-has-no-title.md) | U9: a crew whose move lost saw an id instead of the task's title |
+| [acceptance-after-transfer-is-ignored](bug-acceptance-after-transfer-is-ignored.md) | An acceptance of an edit after a closing did not count on the archive |
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
+| [archives-complete-without-history](bug-archives-complete-without-history.md) | A complete meeting of two archives left out the listener's archived transactions |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
@@ -253,6 +255,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [conflict-lists-differ](bug-conflict-lists-differ.md) | Devices with the same transactions listed different lost moves |
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
+| [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
@@ -270,6 +273,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
 | [destroyed-task-stays-lost](bug-destroyed-task-stays-lost.md) | A task that 0.4.0 had destroyed did not return in a mixed fleet |
 | [double-tap-confirms-overwrite](bug-double-tap-confirms-overwrite.md) | A double tap on Save overwrote a value that its user had not seen |
+| [edit-on-shared-board-reaches-namesake](bug-edit-on-shared-board-reaches-namesake.md) | An edit or a delete on a board that had held two tasks of 0.3.0 changed the wrong one |
 | [edit-waits-for-unstored-board](bug-edit-waits-for-unstored-board.md) | Open: an edit waits for its unarchived causal past on boards that the tablet does not store |
 | [empty-board-update](bug-empty-board-update.md) | `PATCH /v1/boards/ID` with `{}` committed an empty transaction |
 | [environment-overrides-data-directory](bug-environment-overrides-data-directory.md) | `RIDGESYNC_API` took precedence over `--data-dir` |
@@ -299,7 +303,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [holder-and-archive-restored-within-days](bug-holder-and-archive-restored-within-days.md) | An archive's own entry was lost if its holder and the only archive lost their disks within 14 days |
 | [import-accepts-rounded-identifier](bug-import-accepts-rounded-identifier.md) | An import stored a rounded id without an error |
 | [import-before-sync-overwrites-edits](bug-import-before-sync-overwrites-edits.md) | An import on a device that had not received an item overwrote its edits |
-| [import-doubles-added-counter](bug-import-doubles-added-counter.md) | An import counted a tablet's additions twice |
+| [import-doubles-added-counter](bug-import-doubles-added-counter.md) | An import counts a tablet's additions twice, if `add` began the counter |
 | [import-on-0-4-archive-overwrites-edits](bug-import-on-0-4-archive-overwrites-edits.md) | The new command imported through a lagging archive of 0.4.0, and overwrote an edit |
 | [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
 | [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
@@ -316,7 +320,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
 | [join-requests-fill-short-windows](bug-join-requests-fill-short-windows.md) | Open join requests filled every short window between two tablets |
-| [joiner-keeps-written-off-name](bug-joiner-keeps-written-off-name.md) | Open: a tablet that first heard of a board after a rename keeps that name after its write-off |
+| [joiner-keeps-written-off-name](bug-joiner-keeps-written-off-name.md) | A tablet that first heard of a board after a rename kept that name after its write-off |
 | [joiner-lowers-cut-at-partly-refilled-archive](bug-joiner-lowers-cut-at-partly-refilled-archive.md) | A joiner showed a full board as empty at a partly refilled archive |
 | [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
 | [lagging-archive-resets-lost-transfer-count](bug-lagging-archive-resets-lost-transfer-count.md) | A lagging archive made an overtaken state transfer start over in every window |
@@ -325,6 +329,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [last-upload-unconfirmed](bug-last-upload-unconfirmed.md) | A complete meeting with an archive could end before the upload was confirmed as archived |
 | [late-edit-overwrites-separated-namesake](bug-late-edit-overwrites-separated-namesake.md) | A late edit of a separated task of 0.3.0 overwrote its namesake |
 | [late-move-waits-for-expired-value](bug-late-move-waits-for-expired-value.md) | Open: a late move or create that beats an expired delete needs an archive |
+| [later-arrival-removes-passing-namesake](bug-later-arrival-removes-passing-namesake.md) | A task of 0.3.0 was lost when its namesake reached a board that it had passed |
 | [leader-never-subscribes-later-mate](bug-leader-never-subscribes-later-mate.md) | A leader did not subscribe to the boards of a crew mate that connected after its uplink |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
 | [literal-suffix-hides-item](bug-literal-suffix-hides-item.md) | An item that was created with the text of a suffixed id hid the suffixed item |
@@ -332,13 +337,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [live-tablet-ignores-carried-snapshot](bug-live-tablet-ignores-carried-snapshot.md) | A stale tablet ignored the snapshot that its live crew mate had fetched for it |
 | [live-uplink-ignores-quota](bug-live-uplink-ignores-quota.md) | A live uplink carried relay data without bound after its quota |
 | [log-uses-up-reserve](bug-log-uses-up-reserve.md) | The write-ahead log took the whole reserve, and every later write was refused |
-| [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days made an earlier edit win (open above 31 days) |
+| [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days can make an earlier edit win (open) |
 | [lost-log-holds-back-later-edits](bug-lost-log-holds-back-later-edits.md) | Open: a tablet that has lost its log shows a transaction that it cannot pass on |
 | [lost-move-has-outdated-winner](bug-lost-move-has-outdated-winner.md) | A tablet listed a lost move with an outdated winner |
 | [lost-move-has-title-of-namesake](bug-lost-move-has-title-of-namesake.md) | A lost move had the title of another task with its id |
 | [lost-move-of-new-task-has-no-cause](bug-lost-move-of-new-task-has-no-cause.md) | A lost move had no cause if its transaction had also created the task |
 | [lost-move-of-suffixed-task-has-no-cause](bug-lost-move-of-suffixed-task-has-no-cause.md) | A lost move had no cause if its task had a suffix |
 | [meeting-with-reset-clock-empties-relay](bug-meeting-with-reset-clock-empties-relay.md) | A relay that had a meeting under a reset clock lost its history at the correction |
+| [merged-tasks-not-listed-by-every-holder](bug-merged-tasks-not-listed-by-every-holder.md) | Open: not every holder lists `duplicate_id` for two merged tasks of 0.3.0 |
 | [move-after-repair-destroys-twin](bug-move-after-repair-destroys-twin.md) | A move to a board that a namesake had left in a conflict destroyed that task |
 | [move-before-winning-delete](bug-move-before-winning-delete.md) | A move that led to the winning delete was listed as superseded |
 | [move-revives-substitute](bug-move-revives-substitute.md) | A move brought back the substitutes for reissued values |
@@ -352,6 +358,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [oversized-entry-blocks-relay](bug-oversized-entry-blocks-relay.md) | A transaction above a relay's budget kept out unrelated edits |
 | [oversized-item-cannot-be-imported](bug-oversized-item-cannot-be-imported.md) | An export with an item above the size limit cannot be imported |
 | [rebase-and-overtaken-join-wait-for-each-other](bug-rebase-and-overtaken-join-wait-for-each-other.md) | A rebase and an overtaken join waited for each other |
+| [rebase-omits-gap-of-carried-snapshot](bug-rebase-omits-gap-of-carried-snapshot.md) | A rebase did not ask for the history after a carried snapshot |
 | [rebuild-discards-intact-boards](bug-rebuild-discards-intact-boards.md) | A rebuild discarded boards that the running node had intact |
 | [rebuild-in-memory-never-frees-damaged-store](bug-rebuild-in-memory-never-frees-damaged-store.md) | A rebuild in memory never freed the damaged store |
 | [rebuild-needs-free-space](bug-rebuild-needs-free-space.md) | Open: after damage on a full disk, an archive does not start, and a tablet can refuse writes |
@@ -367,6 +374,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [relay-data-blocks-pending-salvage](bug-relay-data-blocks-pending-salvage.md) | Relay data kept the causal past of a tablet's edits in its damaged store |
 | [relay-data-left-to-finished-leader](bug-relay-data-left-to-finished-leader.md) | A tablet left its relay data to a crew mate whose meeting had ended |
 | [relay-evicts-history-of-carried-snapshots](bug-relay-evicts-history-of-carried-snapshots.md) | A relay evicted the history that its carried snapshots needed |
+| [relay-withholds-repaired-cut](bug-relay-withholds-repaired-cut.md) | After a catch-up through a relay, a fast clock still misordered the edits of a moved task |
+| [repaired-loss-stays-on-mover](bug-repaired-loss-stays-on-mover.md) | A tablet listed a repaired move as lost for good |
 | [repairs-wait-for-lost-share](bug-repairs-wait-for-lost-share.md) | Open: after an archive's loss, a share of its repairs stays held back until a write-off |
 | [repeated-backup-is-nested](bug-repeated-backup-is-nested.md) | A second backup by the manual went inside the first |
 | [repeated-close-is-not-written-back](bug-repeated-close-is-not-written-back.md) | A retried closing of a board undid its reopening |
@@ -386,11 +395,15 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
 | [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | A resumed transfer with a large item needed windows of 6 kB |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lost without a conflict |
+| [returned-move-unlisted-beside-0-4](bug-returned-move-unlisted-beside-0-4.md) | Open: a lost move back to its source is not listed if the winner's author runs 0.4.0 |
 | [rolled-back-file-system-repeats-index](bug-rolled-back-file-system-repeats-index.md) | Open: after a rollback of the whole file system, `enroll` repeats an index |
 | [second-copies-fill-gateway-windows](bug-second-copies-fill-gateway-windows.md) | Further copies of an archive's transactions filled a gateway's satellite windows |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
+| [separated-task-survives-late-delete](bug-separated-task-survives-late-delete.md) | A separated task of 0.3.0 came back after its delete |
+| [separation-duplicates-task-with-successor](bug-separation-duplicates-task-with-successor.md) | A separated task of 0.3.0 showed twice after a concurrent succession |
 | [separation-misdirects-edit](bug-separation-misdirects-edit.md) | A separated task's edit went to the other task |
 | [separation-splits-one-task](bug-separation-splits-one-task.md) | An archive split one task of 0.3.0 in two |
+| [separations-correct-each-other](bug-separations-correct-each-other.md) | Two kinds of separation could correct one task's values without end |
 | [session-limit-exceeded](bug-session-limit-exceeded.md) | Parallel handshakes exceeded the session limit |
 | [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Two simulations without direct meetings ended with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
@@ -414,18 +427,22 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [truncated-mirror-reverts-replica-set](bug-truncated-mirror-reverts-replica-set.md) | A first fix of the mirror took its truncation for lost commits |
 | [unverified-rebase-drops-items](bug-unverified-rebase-drops-items.md) | A rebase on a truncated snapshot removed items that the tablet had shown |
 | [upgrade-keeps-damaged-boards](bug-upgrade-keeps-damaged-boards.md) | Boards that release 0.4.0 had damaged would have stayed wrong after an upgrade |
+| [upgrade-keeps-different-lost-moves](bug-upgrade-keeps-different-lost-moves.md) | Open: lists of lost moves that differed under 0.4.0 still differ after the upgrade |
 | [upgrade-never-heals-behind-courier](bug-upgrade-never-heals-behind-courier.md) | A damaged board was never replaced if its tablet met only a courier |
 | [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | An overdraw that was accepted under 0.4.0 with a slow clock was listed once more |
 | [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
+| [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | Open: a task of 0.3.0 shows twice until an archive's repair arrives |
 | [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
 | [write-back-after-fast-clock](bug-write-back-after-fast-clock.md) | After a write from a fast clock, a write-back beat a later move and edit |
 | [write-back-duplicates-task](bug-write-back-duplicates-task.md) | The write-back of a retried delete duplicated a task, or undid a later delete |
 | [write-back-loses-edits](bug-write-back-loses-edits.md) | A write-back undid a request, or beat a later edit |
+| [write-back-ties-with-later-edit](bug-write-back-ties-with-later-edit.md) | A write-back tied with the edit that followed its retry |
 | [write-back-undoes-half-of-retry](bug-write-back-undoes-half-of-retry.md) | A write-back undid the fields of a retry and kept its move |
 | [write-off-deletes-pending-salvage](bug-write-off-deletes-pending-salvage.md) | A write-off deleted a damaged store with the last copy of the written-off entry |
 | [write-off-drops-last-snapshot](bug-write-off-drops-last-snapshot.md) | Without an archive, a write-off could drop the last snapshot of a board |
 | [write-off-drops-only-snapshot](bug-write-off-drops-only-snapshot.md) | A write-off dropped a board's only snapshot |
+| [write-off-duplicates-task-with-twin](bug-write-off-duplicates-task-with-twin.md) | Open: a write-off leaves a task of 0.3.0 on two boards if it has a twin |
 | [write-off-duplicates-upgraded-task](bug-write-off-duplicates-upgraded-task.md) | The write-off of a move left a task of 0.3.0 on two boards |
 | [write-off-hides-future-stamp](bug-write-off-hides-future-stamp.md) | An edit lost to a reissued edit that it followed |
 | [write-off-leaves-no-snapshot-source](bug-write-off-leaves-no-snapshot-source.md) | Without an archive, a write-off could leave no source of snapshots |
