@@ -361,7 +361,10 @@ pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<I
         _ => &[],
     };
     let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
-    let is_from_client = !operation.effect.is_maintenance();
+    // A write-back that returns an item is the only repair whose own stamp is that of its key.
+    let is_write_back = matches!(&operation.effect, Effect::Repair { locations, .. }
+        if operation.time.is_some() && matches!(locations[..], [key] if key.stamp == stamp));
+    let is_from_client = is_write_back || !operation.effect.is_maintenance();
     (written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)))
         .chain(carried)
         .map(move |field| Version { field, is_original: is_from_client && field.stamp == stamp })
