@@ -388,6 +388,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [reset-clock-empties-gateway](bug-reset-clock-empties-gateway.md) | A reset clock and its correction made a relay drop all that it carried |
 | [reset-clocks-misorder-edits](bug-reset-clocks-misorder-edits.md) | Of two edits from clocks before 2027, the earlier won |
 | [restart-on-full-disk-forgets-revocation](bug-restart-on-full-disk-forgets-revocation.md) | A node without free space forgot a new revocation when it restarted |
+| [restoration-drops-written-back-value](bug-restoration-drops-written-back-value.md) | A task that returned after an expiry had the value of a retry, not of its write-back |
 | [restore-compensates-old-draw](bug-restore-compensates-old-draw.md) | A restore compensated a request that 0.4.0 had doubled long before |
 | [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
 | [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | A restored tablet did not regain its own entries through a gateway of 0.4.0 |

@@ -8,6 +8,6 @@
 
 **Fix.** If a joined board is closed, further sessions ask for all of the peer's names, and a name that several boards have is refused. One of two open boards with the name can still be joined without an error: [to check every join](bug-join-by-name-check-undoes-join.md) refused correct ones.
 
-**Test.** `join_by_name_misses_renamed_namesake`.
+**Test.** `join_by_name_misses_renamed_namesake`. `join_by_name_misses_open_namesake` is expected to fail.
 
 **Cost.** Two more sessions and the peer's names for each such join. Not measured.

@@ -1,5 +1,5 @@
-"""Expected: after the write-off of a rename, all holders of the board show the same name (O9, B5).
-An earlier fix: a tablet that first heard of the board after the rename knows no earlier name, and keeps the written-off one.
+"""Expected: after the write-off of a rename, all holders of the board show the same name (O9, B5). An earlier fix: a
+tablet that first heard of the board after the rename knows no earlier name, and keeps the written-off one.
 """
 
 from support.api import get_board_info, update_board
