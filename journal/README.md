@@ -399,6 +399,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [returned-move-unlisted-beside-0-4](bug-returned-move-unlisted-beside-0-4.md) | Open: a lost move back to its source is not listed if the winner's author runs 0.4.0 |
 | [rolled-back-file-system-repeats-index](bug-rolled-back-file-system-repeats-index.md) | Open: after a rollback of the whole file system, `enroll` repeats an index |
 | [second-copies-fill-gateway-windows](bug-second-copies-fill-gateway-windows.md) | Further copies of an archive's transactions filled a gateway's satellite windows |
+| [second-restore-compensates-twice](bug-second-restore-compensates-twice.md) | Open: after a second restore, a repeated draw can count zero times for a while |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
 | [separated-task-survives-late-delete](bug-separated-task-survives-late-delete.md) | A separated task of 0.3.0 came back after its delete |
 | [separation-duplicates-task-with-successor](bug-separation-duplicates-task-with-successor.md) | A separated task of 0.3.0 showed twice after a concurrent succession |
