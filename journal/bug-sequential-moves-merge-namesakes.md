@@ -8,7 +8,7 @@
 
 **Fix.** It also compares it with the slots that the record leads to, with the board of each one's create, and with an archive's record that they differ. It never enters a slot that has a successor.
 
-**Left.** A mover that stores neither the other task's board nor the path of its own cannot tell this from a return, and takes it for one. A later conflict on that board then joins the two. Giving every doubtful return a successor would let it beat later deletes, for all tasks of 0.3.0.
+**Left.** A mover that stores neither the other task's board nor the path of its own cannot tell this from a return, and takes it for one. A later conflict on that board then joins the two, until an archive [separates them](bug-upgraded-tasks-merge-or-lose-moves.md).
 
 **Test.** `sequential_moves_destroy_upgraded_task`, and `a_task_does_not_merge_with_the_forwarding_record_of_its_twin`.
 

@@ -12,7 +12,9 @@ An archive separates two merged tasks by [their origins](bug-separation-splits-o
 
 If the result has moved on, the archive traces each origin through its log, and returns the missing task to the board of its last move. A delete of the old task reaches the successor if the log shows that a client meant it for that task: successions and repairs write deletes too.
 
-**Left.** A task does not return if a delete may have meant it, if the result is deleted, or if its id has had a separation before. Edits on a board that has held both go to the one without the suffix, since an edit of a task without a birth does not say which it means.
+Later fixes cover a [deleted result](bug-successor-deletes-merged-namesake.md), [operations that arrive after a separation](bug-late-edit-overwrites-separated-namesake.md), and [edits on a board that has held both](bug-edit-on-shared-board-reaches-namesake.md).
+
+**Left.** A task does not return if a delete may have meant it. An edit whose author had seen both tasks arrive goes to the one without the suffix.
 
 **Test.** `upgraded_items_merge`, `upgraded_lost_move_has_no_winner`, `merged_upgraded_tasks_move_on`, `mover_without_either_path_merges_twins`, `successor_beats_later_delete`, and `tests/items/upgrades.rs`.
 
