@@ -320,7 +320,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
 | [join-requests-fill-short-windows](bug-join-requests-fill-short-windows.md) | Open join requests filled every short window between two tablets |
-| [joiner-keeps-written-off-name](bug-joiner-keeps-written-off-name.md) | A tablet that first heard of a board after a rename kept that name after its write-off |
+| [joiner-keeps-written-off-name](bug-joiner-keeps-written-off-name.md) | A tablet that first heard of a board after a rename keeps that name after its write-off |
 | [joiner-lowers-cut-at-partly-refilled-archive](bug-joiner-lowers-cut-at-partly-refilled-archive.md) | A joiner showed a full board as empty at a partly refilled archive |
 | [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
 | [lagging-archive-resets-lost-transfer-count](bug-lagging-archive-resets-lost-transfer-count.md) | A lagging archive made an overtaken state transfer start over in every window |
@@ -414,7 +414,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Open: behind a relay with room for one board, a delivery can take more than 40 round trips |
 | [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
-| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
+| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet cannot join an equally stale holder's board through a fresh relay |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |

@@ -1,4 +1,4 @@
-# A tablet that first heard of a board after a rename kept that name after its write-off
+# A tablet that first heard of a board after a rename keeps that name after its write-off
 
 **Found by** an independent model tester of the fixes of items.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The directory and snapshots carry the present name, which the receiver takes for the first.
 
-**Fix.** A snapshot without a rename carries its sender's first name. If it is verified and follows a write-off, that name replaces the receiver's first name. A tablet that rebuilds the board from its own log gets no snapshot, and so no other name.
+**Fix.** Open. An attempt let a snapshot without a rename replace the receiver's first name once the fleet had any write-off. It was undone: a tester showed that the snapshot of a holder that had not heard of a rename then reverted the present name on relays, and redirected joins by name. Names in the directory have no stamps that would tell the two apart.
 
-**Test.** `joiner_keeps_written_off_name`, and `a_tablet_that_first_heard_of_a_written_off_name_takes_that_of_the_archive`.
+**Test.** `joiner_keeps_written_off_name` is expected to fail. `old_snapshot_reverts_name_on_relay` and `old_snapshot_redirects_join_by_name` show the faults of the attempt.
 
-**Cost.** Not measured.
+**Cost.** None.

@@ -1,5 +1,5 @@
 """Expected: a relay with short uplink windows brings a stale crew its board, since each window continues the snapshot
-(R4, G13, B2). Without the fix: between two windows a stale crew mate completes that snapshot with its outdated slots,
+(R4, G13, B2). An undone fix: between two windows a stale crew mate completes that snapshot with its outdated slots,
 so each window starts again.
 """
 

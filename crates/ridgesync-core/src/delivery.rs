@@ -82,8 +82,6 @@ pub enum Delivery {
     RepairedCut(DotSet),
     /// Board names.
     Names(Vec<(BoardId, String)>),
-    /// The names of snapshots without a rename. The known ones may come from a written-off rename.
-    FirstNames(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.

@@ -143,11 +143,6 @@ fn build_slice<'a>(
 }
 
 impl BoardState {
-    /// Whether the board has the name of a rename.
-    pub(crate) fn is_renamed(&self) -> bool {
-        self.list_updates().any(|(_, update)| update.name.is_some())
-    }
-
     /// The updates whose values the board has, each with its stamp: at most one name, and one closing or reopening.
     pub fn list_updates(&self) -> impl Iterator<Item = (Stamp, BoardUpdate<'_>)> {
         let updates = self.list_properties("").map(|field| {

@@ -10,7 +10,7 @@ use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::state::{BoardLabel, Event};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, Entry, Stamp, Time};
+use crate::{BoardId, Dot, Entry, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages a transaction that renames, closes or reopens the active `board`.
@@ -119,15 +119,6 @@ impl<S: Store> Replica<S> {
             }
         }
         Ok(())
-    }
-
-    /// Makes `name` the name that `board` has without any rename.
-    pub(super) fn replace_first_name(&mut self, board: BoardId, name: String) -> Result<(), StoreError> {
-        let label = self.state.get_label(board);
-        let is_renamed = label.name_stamp != Stamp::default();
-        let renamed = self.state.names.get(&board).filter(|_| is_renamed).map(|name| name.to_string());
-        self.record_label(board, BoardLabel { name_stamp: Stamp::default(), ..label }, Some(name))?;
-        self.record_label(board, label, renamed)
     }
 
     fn record_label(

@@ -95,9 +95,6 @@ impl<S: Store> Replica<S> {
                 names.retain(|(board, _)| !state.directory.contains(*board));
                 if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
             }
-            Delivery::FirstNames(names) => {
-                names.into_iter().try_for_each(|(board, name)| self.replace_first_name(board, name))
-            }
             Delivery::Notices(notices) => {
                 notices.into_iter().try_for_each(|signed| self.learn_notice(signed))
             }

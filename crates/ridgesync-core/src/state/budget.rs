@@ -136,14 +136,9 @@ impl State {
             return BoardSet::default();
         }
         let requested = self.neighborhood.collect_awaited_boards();
-        let entry_counts: BTreeMap<u64, u64> = self
-            .snapshots
-            .origins
-            .iter()
-            .map(|(id, origin)| (*id, self.count_archived_dots(&origin.cut)))
-            .collect();
-        let active_entry_count =
-            if self.is_stale_gateway() { self.count_archived_dots(&self.visible) } else { u64::MAX };
+        let entry_counts: BTreeMap<u64, u64> =
+            self.snapshots.origins.iter().map(|(id, origin)| (*id, origin.cut.count_dots())).collect();
+        let active_entry_count = if self.is_stale_gateway() { self.visible.count_dots() } else { u64::MAX };
         let mut ranked: Vec<BoardId> = self.collect_cached_boards().iter().collect();
         ranked.sort_by_cached_key(|&board| {
             let staged = self.snapshots.staged.get(&board);
@@ -155,11 +150,6 @@ impl State {
             std::mem::replace(&mut excess_bytes, remaining_bytes) > 0
         };
         ranked.into_iter().take_while(is_excess).collect()
-    }
-
-    /// How recent a state at `cut` is. Unarchived entries do not count, since a stale holder adds its own to an old cut.
-    pub fn count_archived_dots(&self, cut: &DotSet) -> u64 {
-        cut.intersection(&self.archived).count_dots()
     }
 
     /// The memory of the cached `board`.

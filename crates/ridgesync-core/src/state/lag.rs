@@ -46,7 +46,8 @@ impl Lag {
 }
 
 impl State {
-    /// Whether this device is stale and still hears from an archive, so that relays can be bringing later snapshots.
+    /// Whether this device is stale and still hears from an archive. Its boards would then only take the room of later
+    /// snapshots in a relay.
     pub fn expects_snapshots(&self) -> bool {
         let times_s = self.get_latest_news_s().zip(self.volatile.wall_s);
         self.needs_rebase() && times_s.is_some_and(|(news_s, wall_s)| news_s.abs_diff(wall_s) < MAX_LAG_S)

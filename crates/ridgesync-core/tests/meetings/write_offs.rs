@@ -1,6 +1,6 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
-use ridgesync_core::items::{BoardUpdate, Value};
+use ridgesync_core::items::Value;
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
 
@@ -359,42 +359,4 @@ fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_val
         let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
     }
-}
-
-#[test]
-fn a_tablet_that_first_heard_of_a_written_off_name_takes_that_of_the_archive() {
-    check_written_off_name(ARCHIVE);
-    check_written_off_name(GATEWAY);
-}
-
-const GATEWAY: usize = 3;
-
-/// After the write-off, the joiner meets only `source`.
-fn check_written_off_name(source: usize) {
-    let mut fleet = Fleet::new(&["X", "X", "*", ""]);
-    let (board, backup) = (fleet.boards[&'X'], fleet.replicas[ARCHIVE].store().clone());
-    let rename = |fleet: &mut Fleet, device: usize, name| {
-        let update = BoardUpdate { name: Some(name), closed: None };
-        let dot = fleet.replicas[device].update_board(board, update, None, fleet.now).unwrap();
-        fleet.flush(device);
-        fleet.run_meeting(device, ARCHIVE, false);
-        dot
-    };
-    let get_name = |fleet: &Fleet, device: usize| fleet.replicas[device].view().get_board_info(board).name;
-    let lost = rename(&mut fleet, AUTHOR, "lost");
-    let joiner = fleet.add_device("X");
-    fleet.run_meeting(joiner, ARCHIVE, false);
-    assert_eq!(get_name(&fleet, joiner).as_deref(), Some("lost"));
-    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
-    fleet.run_meeting(joiner, ARCHIVE, false);
-    write_off(&mut fleet, ARCHIVE, lost);
-    for _ in 0..3 {
-        fleet.run_meeting(GATEWAY, ARCHIVE, true);
-        fleet.run_meeting(joiner, source, true);
-    }
-    assert_eq!(get_name(&fleet, joiner).as_deref(), Some("X"));
-    rename(&mut fleet, joiner, "later");
-    let late_joiner = fleet.add_device("X");
-    fleet.run_meeting(late_joiner, ARCHIVE, false);
-    assert_eq!([joiner, late_joiner].map(|device| get_name(&fleet, device).unwrap()), ["later"; 2]);
 }

@@ -36,8 +36,6 @@ pub struct SnapshotReceiver {
     /// What has not been handed to the replica.
     pieces: Vec<(BoardId, Piece)>,
     names: Vec<(BoardId, String)>,
-    /// If the snapshots are verified and follow a write-off: the names of the boards whose first piece is still open.
-    pending_names: Option<BTreeMap<BoardId, String>>,
 }
 
 impl SnapshotReceiver {
@@ -58,7 +56,6 @@ impl SnapshotReceiver {
         };
         let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
         Ok(Self {
-            pending_names: (!options.is_unverified && !origin.write_offs.is_empty()).then(BTreeMap::new),
             origin_id: origin.compute_id(),
             origin,
             options,
@@ -81,9 +78,8 @@ impl SnapshotReceiver {
             let heads = decode_heads(&heads, &self.origin.cut)?;
             let piece = Piece { origin_id: self.origin_id, heads, start, end, slots: BoardState::default() };
             self.open_pieces.push_back((board, piece));
-            let named = name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name));
-            self.pending_names.iter_mut().for_each(|names| names.extend(named.clone()));
-            self.names.extend(named);
+            self.names
+                .extend(name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name)));
         }
         Ok(())
     }
@@ -120,23 +116,10 @@ impl SnapshotReceiver {
             .map_or(Ok(()), |_| Err(DecodeError::Malformed("the slots of a snapshot precede its heads")))
     }
 
-    /// Takes from `pending_names` those of the boards that `pieces` show without a rename.
-    fn take_first_names(&mut self) -> Vec<(BoardId, String)> {
-        // A board's properties have the empty id, so they are in its first piece.
-        let first_pieces = self.pieces.iter().filter(|(_, piece)| piece.start.is_empty());
-        let take_name = |(board, piece): &(BoardId, Piece)| {
-            let named = self.pending_names.as_mut()?.remove_entry(board)?;
-            (!piece.slots.is_renamed()).then_some(named)
-        };
-        first_pieces.filter_map(take_name).collect()
-    }
-
     pub fn deliver_pieces(&mut self, deferred: &mut DeferredPieces, deliveries: &mut Vec<Delivery>) {
         if !self.pieces.is_empty() {
             deliveries.push(Delivery::Names(std::mem::take(&mut self.names)));
         }
-        let first_names = self.take_first_names();
-        deliveries.extend((!first_names.is_empty()).then_some(Delivery::FirstNames(first_names)));
         for (board, piece) in self.pieces.extract_if(.., |(board, _)| deferred.boards.contains(*board)) {
             let (buffered, is_last) = (deferred.deliveries.entry(board).or_default(), piece.end.is_none());
             buffered.push(Delivery::Snapshots(self.origin.clone(), vec![(board, piece)], self.options));

@@ -65,12 +65,10 @@ impl SnapshotSource {
         };
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
-        // A stale piece would outdate the later snapshot that a relay has in part, whose download would then start again.
-        let continues_active = is_urgent || !state.expects_snapshots();
+        let serves_active = is_urgent || !state.expects_snapshots();
         let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
-            let serves_active = continues_active || !resume_ids.contains_key(&board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
             let (mut pieces, is_verified) = if (serves_active && state.active.contains(board))
                 || (state.is_archive && is_held)
@@ -102,12 +100,7 @@ impl SnapshotSource {
         let mut entry_counts = BTreeMap::new();
         boards.sort_by_cached_key(|(_, pieces, _)| {
             let id = pieces[0].origin_id;
-            (
-                Reverse(
-                    *entry_counts.entry(id).or_insert_with(|| state.count_archived_dots(&origins[&id].cut)),
-                ),
-                id,
-            )
+            (Reverse(*entry_counts.entry(id).or_insert_with(|| origins[&id].cut.count_dots())), id)
         });
         let (board_count, mut free_bytes) = (boards.len(), request.byte_limit);
         boards.retain(|(_, pieces, _)| {
@@ -125,13 +118,7 @@ impl SnapshotSource {
         }
         let mut parts = VecDeque::new();
         for (board, pieces, is_verified) in boards {
-            // This device can know of a rename that the snapshot lacks.
-            let first_name = state
-                .added
-                .first_names
-                .get(&board)
-                .filter(|_| pieces[0].start.is_empty() && !pieces[0].slots.is_renamed());
-            let mut name = first_name.or(state.names.get(&board)).map(|name| name.to_string());
+            let mut name = state.names.get(&board).map(|name| name.to_string());
             for (piece, is_large) in pieces.into_iter().flat_map(|piece| divide_piece(piece, !has_feature)) {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
