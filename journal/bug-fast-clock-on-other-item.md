@@ -18,5 +18,6 @@ for that, since one can end just before the archive's repair, with an equal entr
 walk also gives no bound for a task of 0.3.0, or one that another device has moved beyond the cut. An entry that the device lacks may have written such a task, and causal order ranks above the order of clocks.
 
 **Test.** `fast_clock_on_unrelated_item`, `fast_clock_in_trimmed_catch_up`, and three tests in `tests/meetings/clocks.rs`.
+Expected failures: `fast_clock_in_interrupted_catch_up` and `fast_clock_in_catch_up_from_0_4`.
 
 **Cost.** While a stamp is ahead, commits read each new entry twice, and at most 4,096 at a time, and a response has one more cut. Not measured.

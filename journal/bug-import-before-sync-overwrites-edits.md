@@ -8,6 +8,6 @@
 
 **Fix.** An import's creates write a stamp in the first 257 seconds of 1970, which falls with the wall time, so every ordinary write and every earlier import wins. They carry it as the operation's own stamp, as writes from a slow clock do. So no format changes, 0.4.0 merges their fields and locations alike, and history shows the true time. An archive that misses transactions now warns, and no longer refuses.
 
-**Test.** `import_before_sync_overwrites_edits`, `import_merges_alike_on_0_4`, `tests/meetings/imports.rs` and a mutant.
+**Test.** `import_before_sync_overwrites_edits`, `import_merges_alike_on_0_4`, `tests/meetings/imports.rs` and a mutant. `import_adds_field_to_unseen_item` is an expected failure.
 
 **Cost.** In one run, a join of 3,000 imported tasks received 22,575 bytes, against 22,392 on af3749c. After 1,000 edits and moves it was 9,989 against 9,068. The builds also differ in other fixes. A field that the existing item has never had is added. A row on the board to which an unseen task has moved is a second task, listed as `duplicate_id`.

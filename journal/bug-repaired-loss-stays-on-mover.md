@@ -13,4 +13,5 @@
 **Cost.** None.
 
 **Left.** With 9,000 seeds instead of 2,000, the item model finds 8 executions with a false, missing or differing mark, also without this fix. They are not traced, and not shown on real nodes. At least three have a
-flag for another board on a due slot, which a tablet that keeps meeting an archive never repairs.
+flag for another board on a due slot, which a tablet that keeps meeting an archive never repairs. One with a false mark is an expected failure in `tests/items/repair_model.rs`:
+`a_repair_still_marks_a_move_that_led_to_its_winner`.

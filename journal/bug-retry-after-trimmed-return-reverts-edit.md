@@ -24,6 +24,7 @@ An edit that the device did not show at the retry still loses to it, as after a 
 If such an edit arrives only after the write-back, it loses to that in the same way: a task whose retried delete had beaten a move returns to its earlier board, with the other edits of that transaction.
 
 **Test.** `retry_after_trimmed_return_reverts_edit`, and `tests/meetings/repeated_requests.rs` with 300 random histories; 8,000 passed once. Expected failures: `retry_after_trimmed_return_gets_new_id`,
-`retried_create_leaves_second_item`, `retry_before_meeting_reverts_edit`, `retry_before_meeting_reverts_move`, `retry_before_meeting_reverts_rename` and `retry_before_meeting_resets_fields`.
+`retried_create_leaves_second_item`, `retry_before_meeting_reverts_edit`, `retry_before_meeting_reverts_move`, `retry_before_meeting_reverts_rename`, `retry_before_meeting_resets_fields`,
+`write_back_beats_unseen_move`, `retried_move_of_upgraded_task_stays` and `rebuild_prevents_write_back`.
 
 **Cost.** One scan of the own entries when they have returned, and one of the log if a request was repeated. Not measured.

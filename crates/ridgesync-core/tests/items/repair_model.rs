@@ -545,6 +545,14 @@ fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(seed_count, RepairForm::Sparse);
 }
 
+/// An expected failure (journal/bug-repaired-loss-stays-on-mover.md).
+#[test]
+#[should_panic(expected = "FalseConflict")]
+fn a_repair_still_marks_a_move_that_led_to_its_winner() {
+    let configuration = (Workload::Concurrent, Transport::CoalescedSteps, RepairForm::Uniform);
+    Execution::run(FIRST_LARGE_SEED + 518, configuration).and_then(Execution::judge_outcome).unwrap();
+}
+
 #[test]
 fn repairs_do_not_grow_with_the_age_of_a_task() {
     let boards: Vec<BoardId> = (1..=60).map(BoardId).collect();
