@@ -248,6 +248,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
 | [catch-up-adds-foreign-dependency](bug-catch-up-adds-foreign-dependency.md) | A catch-up made a tablet's next edit wait for a transaction on a board that it never stored |
 | [chains-outside-conditions](bug-chains-outside-conditions.md) | Open: some chains of meetings deliver nothing |
+| [checker-requires-lost-create](bug-checker-requires-lost-create.md) | The checker required an item whose create was lost with every disk |
 | [checks-miss-data-loss](bug-checks-miss-data-loss.md) | The model test, the simulator and the audit passed a release that loses data |
 | [closed-http-1-0-request-continues](bug-closed-http-1-0-request-continues.md) | Closing an HTTP/1.0 connection did not cancel its request |
 | [commit-file-with-repeated-key](bug-commit-file-with-repeated-key.md) | `commit` ignored the first of two equal keys |

@@ -8,6 +8,6 @@
 
 **Fix.** That change is undone. A first correction kept only the holder from continuing a partial snapshot. Another tester then showed that a second relay continues it from its copy, after which the first names the union of the pieces' cuts, and the archive sends nothing.
 
-**Test.** `stale_mate_restarts_carried_snapshot` and `second_relay_mixes_carried_snapshot`.
+**Test.** `stale_mate_restarts_carried_snapshot`, `current_mate_restarts_carried_snapshot` and `second_relay_mixes_carried_snapshot`.
 
 **Cost.** None.

@@ -6,12 +6,17 @@ from support.case import BINARY, IS_CONTROL, check_condition
 
 
 def check_relays_only_seed(seed):
-    """Requires that `seed` passes without direct meetings with an archive. The control is the seed before it."""
+    """Requires that `seed` passes without direct meetings with an archive."""
+    check_campaign_seed("--relays-only", seed)
+
+
+def check_campaign_seed(option, seed):
+    """Requires that `seed` passes in the campaign with `option`. The control is the seed before it."""
     command = [
         BINARY,
         "fleet",
         "campaign",
-        "--relays-only",
+        option,
         "--first-seed",
         str(seed - IS_CONTROL),
         "--seeds",

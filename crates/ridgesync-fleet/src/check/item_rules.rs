@@ -95,6 +95,13 @@ impl<'a> ItemModel<'a> {
         usize::from(!lasting.is_empty()) + usize::from(has_pair)..=self.list_origins().count()
     }
 
+    /// Whether an item with the id must be on `board`, which every operation names. The set-up's may be on another.
+    pub fn has_lasting_birth_on(&self, board: usize, reach: &Reach) -> bool {
+        let is_initial_location_certain = reach.is_initial_location_certain
+            && self.initial.is_some_and(|(initial_board, _)| initial_board == board);
+        *self.count_births(&Reach { is_initial_location_certain, ..reach.clone() }).start() > 0
+    }
+
     /// Whether any operation, or the set-up, puts the item on `board`.
     pub fn was_ever_on(&self, board: usize) -> bool {
         self.initial.is_some_and(|(initial_board, _)| initial_board == board)

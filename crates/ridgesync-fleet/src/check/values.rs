@@ -312,7 +312,7 @@ fn check_item(
     let (is_allowed, is_required) = if model.has_several_births() {
         let is_only_board =
             model.log.iter().all(|logged| logged.operation.boards().all(|named| named == board));
-        (model.was_ever_on(board), is_only_board && *model.count_births(&reach).start() > 0)
+        (model.was_ever_on(board), is_only_board && model.has_lasting_birth_on(board, &reach))
     } else {
         let locations = model.list_locations(&reach);
         (locations.contains(&Some(board)), locations.iter().all(|&location| location == Some(board)))
