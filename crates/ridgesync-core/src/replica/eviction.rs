@@ -24,7 +24,10 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            let expiry_clock_s = replica.state.update_expiry_clock(wall_s, retention_s);
+            if replica.state.is_removed_news_expired(wall_s, retention_s) {
+                replica.record(Event::RemovedNewsExpired)?;
+            }
+            let expiry_clock_s = replica.state.get_expiry_clock_s(wall_s);
             replica.maintain_refill_requests(expiry_clock_s)?;
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints

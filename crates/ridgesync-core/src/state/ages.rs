@@ -122,10 +122,17 @@ impl State {
         self.ages.retain(|(age, _)| age.time_s <= wall_s);
     }
 
-    /// Returns the time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
-    /// is not before the latest archive time. A removed one counts until the present clock has run for `retention_s`.
-    pub fn update_expiry_clock(&mut self, wall_s: u64, retention_s: u64) -> u64 {
-        self.added.removed_news_s.take_if(|(_, removal_s)| wall_s.abs_diff(*removal_s) >= retention_s);
+    /// Whether the removed archive time is still ahead of a clock that has run for `retention_s`, so that the archive's clock
+    /// may have been the wrong one. A time that `wall_s` has reached stays for the next reset.
+    pub fn is_removed_news_expired(&self, wall_s: u64, retention_s: u64) -> bool {
+        self.added
+            .removed_news_s
+            .is_some_and(|(news_s, removal_s)| news_s > wall_s && wall_s.abs_diff(removal_s) >= retention_s)
+    }
+
+    /// The time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
+    /// is not before the latest archive time, including a removed one.
+    pub fn get_expiry_clock_s(&self, wall_s: u64) -> u64 {
         let removed = self.added.removed_news_s;
         removed.map(|(news_s, _)| news_s).into_iter().chain(self.get_latest_news_s()).fold(wall_s, u64::max)
     }

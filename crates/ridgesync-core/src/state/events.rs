@@ -143,6 +143,8 @@ pub(crate) enum Event {
     /// Those of the `Recovered` entries that a client has written.
     TransactionsRecovered(DotSet),
     RepairedCutLearned(DotSet),
+    /// The archive time that `FutureAgesRemoved` has kept no longer dates history.
+    RemovedNewsExpired,
 }
 
 impl State {
@@ -288,6 +290,7 @@ impl State {
             RepairedCutLearned(cut) => self.learn_repaired_cut(cut),
             AgeLearned(age, cut) => self.learn_age(age, cut),
             FutureAgesRemoved { wall_s } => self.remove_future_ages(wall_s),
+            RemovedNewsExpired => self.added.removed_news_s = None,
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
             RefillRequested(archive, request) => {
                 self.neighborhood.insert_refill_request(archive, request);
