@@ -1,0 +1,44 @@
+"""Expected: a field that a written-off transaction has set gets the value of the latest other edit, also if that
+arrives after the write-off and the archive's upgrade (B1, B2, O9, O11).
+Actual: the tombstone that an archive of 0.4.0 has written for the written-off value has no mark. The upgraded archive
+never compares it with the late edit, which is not shown on any device.
+"""
+
+from support.case import IS_CONTROL, check_condition
+from support.clocks import set_persistent_clocks
+from support.fleet import Fleet
+from support.meetings import add_holder, sync_through
+from support.operations import build_create, build_move, build_set
+from support.upgrades import upgrade_nodes, use_release_0_4
+
+use_release_0_4()
+fleet = Fleet()
+archive = fleet.add_node("archive", is_archive=True)
+source, destination = (archive.create_board(name) for name in ("source", "destination"))
+archive.commit_operations(build_create(source, "task"))
+mover, late = (add_holder(fleet, name, archive, source, destination) for name in ("mover", "late"))
+editor = add_holder(fleet, "editor", archive, source)
+backup = archive.create_backup()
+editor.commit_operations(build_set(source, "task", note="Two dogs"))
+late.commit_operations(build_set(source, "task", priority="high"))
+set_persistent_clocks(fleet, 60)
+lost_id = mover.commit_operations(
+    build_move(source, "task", destination), build_set(destination, "task", priority="urgent")
+)
+mover.sync_with(archive)
+mover.kill()
+# The archive's repair names the stamp of the new `priority` on `source`, without its value.
+for _ in range(2):
+    editor.sync_with(archive, metered=True)
+archive.restore_backup(backup)
+editor.sync_with(archive, metered=True)
+if IS_CONTROL:
+    upgrade_nodes(archive)
+fleet.request_write_off(lost_id, archive)
+sync_through(archive, editor)
+upgrade_nodes(archive, editor, late)
+sync_through(archive, late, editor)
+expected = {"priority": "high", "note": "Two dogs"}
+for node in (archive, late):
+    fields = node.read_items(destination)["task"]["fields"]
+    check_condition(fields == expected, f"{node.name} shows {fields}, expected {expected}")
