@@ -274,6 +274,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
 | [destroyed-task-stays-lost](bug-destroyed-task-stays-lost.md) | A task that 0.4.0 had destroyed did not return in a mixed fleet |
 | [double-tap-confirms-overwrite](bug-double-tap-confirms-overwrite.md) | A double tap on Save overwrote a value that its user had not seen |
+| [edit-burst-beats-later-edit](bug-edit-burst-beats-later-edit.md) | After a write from a fast clock, a burst of edits beats a later concurrent edit |
 | [edit-on-shared-board-reaches-namesake](bug-edit-on-shared-board-reaches-namesake.md) | An edit or a delete on a board that had held two tasks of 0.3.0 changed the wrong one |
 | [edit-waits-for-unstored-board](bug-edit-waits-for-unstored-board.md) | Open: an edit waits for its unarchived causal past on boards that the tablet does not store |
 | [empty-board-update](bug-empty-board-update.md) | `PATCH /v1/boards/ID` with `{}` committed an empty transaction |
@@ -419,6 +420,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
+| [substitute-of-0-4-beats-late-edit](bug-substitute-of-0-4-beats-late-edit.md) | The tombstone that 0.4.0 writes for a written-off value beats an edit that arrives later |
 | [substitute-outlasts-original](bug-substitute-outlasts-original.md) | After several write-offs, an earlier value stayed although the later one had returned |
 | [substitute-waits-for-other-write-off](bug-substitute-waits-for-other-write-off.md) | Open: a task that needs a written-off value is pending while the archive misses any transaction |
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
