@@ -239,6 +239,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
 | [archives-complete-without-history](bug-archives-complete-without-history.md) | A complete meeting of two archives left out the listener's archived transactions |
+| [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also shows on its namesake from the same transaction |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
@@ -399,6 +400,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | A resumed transfer with a large item needed windows of 6 kB |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lost without a conflict |
 | [returned-move-unlisted-beside-0-4](bug-returned-move-unlisted-beside-0-4.md) | Open: a lost move back to its source is not listed if the winner's author runs 0.4.0 |
+| [returned-task-is-lost-to-namesake](bug-returned-task-is-lost-to-namesake.md) | A task of 0.3.0 that had returned to its board was lost to the succession of its namesake |
 | [rolled-back-file-system-repeats-index](bug-rolled-back-file-system-repeats-index.md) | Open: after a rollback of the whole file system, `enroll` repeats an index |
 | [second-copies-fill-gateway-windows](bug-second-copies-fill-gateway-windows.md) | Further copies of an archive's transactions filled a gateway's satellite windows |
 | [second-restore-compensates-twice](bug-second-restore-compensates-twice.md) | Open: after a second restore, a repeated draw can count zero times for a while |
@@ -430,6 +432,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |
 | [transfer-skips-reissue](bug-transfer-skips-reissue.md) | A state transfer across a written-off id made a tablet skip its reissue |
 | [truncated-mirror-reverts-replica-set](bug-truncated-mirror-reverts-replica-set.md) | A first fix of the mirror took its truncation for lost commits |
+| [two-archives-replace-task-with-namesake](bug-two-archives-replace-task-with-namesake.md) | A separation by a second archive gave a task of 0.3.0 the values of its namesake |
 | [unverified-rebase-drops-items](bug-unverified-rebase-drops-items.md) | A rebase on a truncated snapshot removed items that the tablet had shown |
 | [upgrade-keeps-damaged-boards](bug-upgrade-keeps-damaged-boards.md) | Boards that release 0.4.0 had damaged would have stayed wrong after an upgrade |
 | [upgrade-keeps-different-lost-moves](bug-upgrade-keeps-different-lost-moves.md) | Open: lists of lost moves that differed under 0.4.0 still differ after the upgrade |

@@ -134,8 +134,13 @@ pub fn build_late_separation(
                 && (paths[origin].iter().any(precedes) || !paths.values().flatten().any(precedes))
         })
     };
+    // Concurrent departures cancel a return in `task_balance`. The delete of a succession proves the loss without it.
+    let is_succession_winner = log
+        .list_deletes()
+        .any(|delete| (delete.stamp, None) == winner.rank() && find_succeeded(delete).is_some());
     let is_lost = |last: &LoggedOperation<'_>| {
-        get_slot(last.board).is_some_and(|slot| may_have_lost_task(slot) || !separated.is_empty())
+        get_slot(last.board)
+            .is_some_and(|slot| may_have_lost_task(slot) || !separated.is_empty() || is_succession_winner)
             && find_winner(last.board).is_some_and(|other| other.rank() == winner.rank())
     };
     let tasks = last_arrivals.filter(|(origin, last)| {

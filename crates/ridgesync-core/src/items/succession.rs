@@ -9,6 +9,7 @@ use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
+use super::reserved_names::{SEPARATED_PREFIX, format_name};
 use super::restoration::LoggedOperation;
 use super::separation::SharedLog;
 use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
@@ -76,10 +77,15 @@ impl<'a> SlotData<'a> {
         if self.content.find_final_delete().is_some_and(|field| field.stamp >= self.content.created) {
             return None;
         }
+        // A separation of the task from the board of `successor` overwrites its values here, each with the next stamp.
+        let is_separated = (successor.birth.board())
+            .is_some_and(|origin| self.content.get_stamp(&format_name(SEPARATED_PREFIX, origin)).is_some());
         let (mut content, mut length) = (Content::default(), 0);
         for mut register in self.content.registers(BoardId::default()) {
             let is_held = register.value.is_some() || register.address.board == EXPIRED_BOARD;
-            let is_later = successor.content.get_stamp(register.name) < Some(register.stamp);
+            let own_stamp = successor.content.get_stamp(register.name);
+            let is_later = own_stamp.map(|stamp| Stamp(stamp.0.saturating_add(is_separated.into())))
+                < Some(register.stamp);
             if is_held && is_later && length < MAX_CARRIED_LENGTH {
                 register.address.stamp = Stamp(0);
                 length += measure_register(&register);

@@ -106,3 +106,49 @@ fn an_operation_on_the_board_of_the_merge_changes_the_task_that_its_author_saw()
         }
     }
 }
+
+/// Device 0 is an archive. Release 0.3 has committed `transactions`, and every device has them.
+fn create_upgraded_network(transactions: &[&[Operation]]) -> Network {
+    let mut network = Network::new(&[[V, W, X, Y, Z]; 4]);
+    network.make_archive(0);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    for operations in transactions {
+        network.commit(0, operations);
+    }
+    network.deliver_all();
+    (0..4).for_each(|device| network.upgrade(device));
+    network
+}
+
+#[test]
+fn a_returned_task_outlives_the_succession_of_its_namesake() {
+    let mut network = create_upgraded_network(&[
+        &[create_task(W, "t", &[("task", 1), ("a", 1)])],
+        &[create_task(V, "t", &[("task", 2), ("a", 2)])],
+    ]);
+    network.commit(0, &[move_task(W, "t", Z)]);
+    network.commit(1, &[move_task(V, "t", Y)]);
+    network.commit(2, &[move_task(W, "t", Y)]);
+    let departure = network.log.len() - 1;
+    network.commit(0, &[move_task(Z, "t", W)]);
+    network.deliver(3, departure);
+    network.commit(3, &[move_task(V, "t", W)]);
+    (0..network.log.len()).for_each(|index| network.apply_entries(0, index));
+    assert_eq!(list_tasks(&mut network), json!([[1, W.0, 1], [2, W.0, 2]]));
+}
+
+#[test]
+fn the_corrections_of_a_separation_stay_off_the_successor_of_the_separated_task() {
+    let mut network = create_upgraded_network(&[&[
+        create_task(V, "t", &[("task", 1), ("a", 1)]),
+        create_task(W, "t", &[("task", 2), ("a", 2)]),
+    ]]);
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.deliver(3, network.log.len() - 1);
+    let arrival = network.log.len() - 1;
+    network.commit(2, &[move_task(V, "t", Y)]);
+    network.deliver(0, network.log.len() - 1);
+    network.deliver(0, arrival);
+    network.commit(3, &[move_task(V, "t", W)]);
+    assert_eq!(list_tasks(&mut network), json!([[1, W.0, 1], [2, Y.0, 2]]));
+}
