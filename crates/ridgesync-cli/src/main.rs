@@ -9,7 +9,6 @@ mod fields;
 mod glibc_malloc;
 mod input;
 mod interchange;
-mod json_object;
 mod output;
 
 use std::io::{self, Write};

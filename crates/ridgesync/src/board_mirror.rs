@@ -14,7 +14,7 @@ use ridgesync_core::{DeviceId, View};
 use crate::files::{is_file_at, open_private_file, replace_file_with};
 use crate::store::{is_space_error, read_checksummed, read_intact_content, write_checksummed};
 
-const FILE_NAME: &str = "board-mirror";
+pub(crate) const FILE_NAME: &str = "board-mirror";
 
 /// The file is written anew once its updates exceed the first one by this many bytes.
 const MIN_REWRITE_LENGTH: u64 = 1 << 20;

@@ -6,6 +6,8 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+const TEMPORARY_EXTENSION: &str = "new";
+
 /// Creates `path` and its missing parents with mode 0700.
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
     let mut builder = DirBuilder::new();
@@ -29,7 +31,7 @@ pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
 
 /// Like [`replace_file`], with the content that `write` gives the new file.
 pub(crate) fn replace_file_with<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
-    let temporary_path = path.with_added_extension("new");
+    let temporary_path = path.with_added_extension(TEMPORARY_EXTENSION);
     let write_and_rename = || {
         let file = open_private_file(&temporary_path)?;
         file.set_len(0)?;
@@ -39,6 +41,11 @@ pub(crate) fn replace_file_with<T>(path: &Path, write: impl FnOnce(&File) -> io:
     };
     let result = write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     sync_parent_directory(path).map(|()| result)
+}
+
+/// Frees the space of what an interrupted [`replace_file`] of `path` has written.
+pub(crate) fn remove_temporary_file(path: &Path) {
+    let _ = fs::remove_file(path.with_added_extension(TEMPORARY_EXTENSION));
 }
 
 /// False only if `path` is known to be missing, or to name another file than the open `file`.

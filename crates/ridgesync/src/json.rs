@@ -1,4 +1,6 @@
-//! Checks of JSON text that a parser cannot make, because it has already rounded or allocated.
+//! Checks of JSON text that a parser cannot make, because it has already rounded, overwritten or allocated.
+
+use std::collections::BTreeSet;
 
 use crate::{Error, Result};
 
@@ -20,7 +22,32 @@ pub fn check_exact_numbers(text: &[u8]) -> Result<()> {
                     )));
                 }
             }
-            Token::OtherValue => {}
+            Token::ObjectStart | Token::ObjectEnd | Token::OtherValue => {}
+        }
+    }
+    Ok(())
+}
+
+/// Refuses JSON `text` in which one object has a key twice, since a map keeps only one of the values. Malformed text is left
+/// to the parser.
+pub fn check_unique_keys(text: &[u8]) -> Result<()> {
+    let mut open_objects = Vec::new();
+    for token in split_tokens(text) {
+        match token {
+            Token::ObjectStart => open_objects.push(BTreeSet::new()),
+            Token::ObjectEnd => drop(open_objects.pop()),
+            Token::Name(name) => {
+                if let Some((keys, key)) =
+                    open_objects.last_mut().zip(serde_json::from_slice::<String>(name).ok())
+                    && let Some(key) = keys.replace(key)
+                {
+                    let key = format!("{key:?}");
+                    return Err(Error::InvalidArgument(format!(
+                        "the key {key:.300} occurs twice in one object"
+                    )));
+                }
+            }
+            Token::Number(_) | Token::OtherValue => {}
         }
     }
     Ok(())
@@ -28,23 +55,25 @@ pub fn check_exact_numbers(text: &[u8]) -> Result<()> {
 
 /// The number of values in JSON `text`, at any depth.
 pub(crate) fn count_values(text: &[u8]) -> usize {
-    split_tokens(text).filter(|token| !matches!(token, Token::Name(_))).count()
+    split_tokens(text).filter(|token| !matches!(token, Token::Name(_) | Token::ObjectEnd)).count()
 }
 
 enum Token<'a> {
     /// The name of an object's member, with its quotes.
     Name(&'a [u8]),
     Number(&'a str),
-    /// A string, a literal, or the start of an array or an object.
+    ObjectStart,
+    ObjectEnd,
+    /// A string, a literal, or the start of an array.
     OtherValue,
 }
 
 fn split_tokens(mut text: &[u8]) -> impl Iterator<Item = Token<'_>> {
     std::iter::from_fn(move || {
-        text = &text[text.iter().position(|byte| !b",:]} \t\r\n".contains(byte))?..];
+        text = &text[text.iter().position(|byte| !b",:] \t\r\n".contains(byte))?..];
         let length = match text[0] {
             b'"' => measure_string(text),
-            b'[' | b'{' => 1,
+            b'[' | b'{' | b'}' => 1,
             _ => text.iter().position(|byte| b",:]} \t\r\n\"[{".contains(byte)).unwrap_or(text.len()),
         };
         let token;
@@ -52,6 +81,8 @@ fn split_tokens(mut text: &[u8]) -> impl Iterator<Item = Token<'_>> {
         Some(match token[0] {
             b'"' if text.trim_ascii_start().starts_with(b":") => Token::Name(token),
             b'-' | b'0'..=b'9' => str::from_utf8(token).map_or(Token::OtherValue, Token::Number),
+            b'{' => Token::ObjectStart,
+            b'}' => Token::ObjectEnd,
             _ => Token::OtherValue,
         })
     })
@@ -128,6 +159,15 @@ mod tests {
     #[test]
     fn values_are_counted_without_names() {
         assert_eq!(count_values(br#"{"a" : [1, "x:\"", null], "b": {}}"#), 6);
+    }
+
+    #[test]
+    fn a_key_is_unique_only_within_its_object() {
+        assert!(check_unique_keys(br#"{"a":{"a":"a","b":"}"},"b":[{"a":1},{"a":2}]}"#).is_ok());
+        for text in [r#"{"a":{"b":1},"a":2}"#, r#"[{"b":{"a":"}","\u0061":2}}]"#] {
+            let error = check_unique_keys(text.as_bytes()).unwrap_err();
+            assert_eq!(error.to_string(), r#"the key "a" occurs twice in one object"#);
+        }
     }
 
     proptest! {

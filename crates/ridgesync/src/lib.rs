@@ -37,7 +37,7 @@ pub use identity::{
     enroll_devices_with_ids, init_fleet, init_fleet_with_seed, issue_notice, list_devices, read_api_token,
     read_device_info, sign_notice,
 };
-pub use json::check_exact_numbers;
+pub use json::{check_exact_numbers, check_unique_keys};
 pub use net::raise_descriptor_limit;
 pub use node::Node;
 pub use recovery::{open_replica, open_replica_with};

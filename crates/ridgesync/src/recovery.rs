@@ -11,11 +11,13 @@ use std::path::Path;
 use ridgesync_core::store::{StoreError, StoreReader, Table};
 use ridgesync_core::{Delivery, Entry, RecoveryState, Replica, ReplicaConfig, Time, View};
 
-use crate::board_mirror::read_board_mirror;
+use crate::board_mirror::{self, read_board_mirror};
 use crate::clock::Clock;
-use crate::files::{create_private_directory, sync_parent_directory};
+use crate::files::{create_private_directory, remove_temporary_file, sync_parent_directory};
 use crate::mirroring::MirrorContents;
-use crate::store::{DamagedStore, DirectoryLock, STORE_DIRECTORY_NAME, is_space_error, read_mirror};
+use crate::store::{
+    DamagedStore, DirectoryLock, MIRROR_FILE_NAME, STORE_DIRECTORY_NAME, is_space_error, read_mirror,
+};
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
@@ -58,6 +60,9 @@ pub(crate) fn open_or_recover(
     config: &ReplicaConfig,
     now: Time,
 ) -> Result<(Replica<DiskStore>, bool)> {
+    for name in [MIRROR_FILE_NAME, board_mirror::FILE_NAME] {
+        remove_temporary_file(&lock.path.join(name));
+    }
     let salvage_path = lock.path.join(SALVAGE_DIRECTORY_NAME);
     let cause = if salvage_path.try_exists().map_err(Error::for_path("look up", &salvage_path))? {
         "an earlier rebuild was interrupted".to_owned()

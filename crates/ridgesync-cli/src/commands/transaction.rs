@@ -14,8 +14,9 @@ use serde_json::json;
 use crate::directory::Directory;
 use crate::fields::{DEFAULT_COUNTER, collect_fields, parse_field};
 use crate::input::read_text;
-use crate::json_object::JsonObject;
 use crate::output::{Output, escape_controls};
+
+type JsonObject = serde_json::Map<String, serde_json::Value>;
 
 /// The options of every command that commits.
 #[derive(clap::Args)]
@@ -164,6 +165,7 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
     }
     let text = read_text(&arguments.file, encoding_rs::UTF_8, "Save the file as UTF-8")?;
     ridgesync::check_exact_numbers(text.as_bytes())?;
+    ridgesync::check_unique_keys(text.as_bytes())?;
     let request = if text.trim_start().starts_with('[') {
         serde_json::from_str(&text).map(|ops| Request { ops, preconditions: Vec::new(), request_id: None })
     } else {
@@ -195,7 +197,7 @@ fn parse_objects<T: DeserializeOwned>(
     objects: Vec<JsonObject>,
     directory: &Directory,
 ) -> Result<Vec<T>> {
-    let parse_object = |JsonObject(mut object): JsonObject| -> Result<T> {
+    let parse_object = |mut object: JsonObject| -> Result<T> {
         for key in ["board", "to"] {
             if let Some(serde_json::Value::String(reference)) = object.get_mut(key) {
                 *reference = directory.resolve_board(reference)?.to_string();

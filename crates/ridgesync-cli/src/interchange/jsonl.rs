@@ -53,6 +53,7 @@ fn parse_row(text: &str) -> Result<Row> {
     // Serde would also accept an array of the members' values.
     ensure!(text.trim_start().starts_with('{'), "{:?} is not an object. {LINE_FORM}", shorten_value(text));
     ridgesync::check_exact_numbers(text.as_bytes())?;
+    ridgesync::check_unique_keys(text.as_bytes())?;
     let InputRow { board, board_id, item, fields, counters } =
         serde_json::from_str(text).map_err(|error| {
             let excerpt = &text[text.floor_char_boundary(error.column().saturating_sub(20))

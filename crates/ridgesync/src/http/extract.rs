@@ -17,7 +17,7 @@ use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::types::TransactionRequest;
 use super::{MAX_REQUEST_LENGTH, MAX_REQUEST_VALUE_COUNT};
-use crate::json::{check_exact_numbers, count_values};
+use crate::json::{check_exact_numbers, check_unique_keys, count_values};
 
 /// Longer bodies are parsed off the async threads.
 const MAX_INLINE_LENGTH: usize = 32 << 10;
@@ -115,17 +115,17 @@ async fn parse_body<T: Send + 'static>(request: Request, parse: fn(&[u8]) -> Api
         return Err(ApiError::new("limit_exceeded", message));
     }
     if length <= MAX_INLINE_LENGTH {
-        return check_body(&body).and_then(|()| parse(&body));
+        return parse_checked_body(&body, parse);
     }
     let permit = PARSER_PERMITS.acquire().await;
     run_blocking(move || {
         let _permit = permit;
-        check_body(&body).and_then(|()| parse(&body))
+        parse_checked_body(&body, parse)
     })
     .await
 }
 
-fn check_body(body: &[u8]) -> ApiResult<()> {
+fn parse_checked_body<T>(body: &[u8], parse: fn(&[u8]) -> ApiResult<T>) -> ApiResult<T> {
     if body.len() > MAX_REQUEST_VALUE_COUNT
         && let value_count = count_values(body)
         && value_count > MAX_REQUEST_VALUE_COUNT
@@ -134,7 +134,11 @@ fn check_body(body: &[u8]) -> ApiResult<()> {
             format!("request body value count {value_count} exceeds the limit {MAX_REQUEST_VALUE_COUNT}");
         return Err(ApiError::new("limit_exceeded", message));
     }
-    Ok(check_exact_numbers(body)?)
+    check_exact_numbers(body)?;
+    let request = parse(body)?;
+    // Only in well-formed JSON does the value count also bound the number of keys.
+    check_unique_keys(body)?;
+    Ok(request)
 }
 
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {

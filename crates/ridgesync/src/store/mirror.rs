@@ -18,7 +18,7 @@ use super::checksum::{read_checksummed, write_checksummed};
 use super::error::is_space_error;
 use crate::files::{is_file_at, open_private_file, replace_file, sync_parent_directory};
 
-const MIRROR_FILE_NAME: &str = "mirror";
+pub(crate) const MIRROR_FILE_NAME: &str = "mirror";
 
 /// Starts each record, so that reading can resume after a damaged one.
 const RECORD_MARKER: [u8; 4] = *b"\xffRM1";

@@ -36,7 +36,7 @@ use self::error::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{
-    MirrorRecord, MirrorVerifier, decode_mirror, read_intact_content, read_mirror,
+    MIRROR_FILE_NAME, MirrorRecord, MirrorVerifier, decode_mirror, read_intact_content, read_mirror,
 };
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
