@@ -6,7 +6,7 @@ import { showNotice } from "./notices.js";
 import { describeOutcome, listUnresolvedWrites, sendWrite } from "./writes.js";
 
 /** @import {Operation, Value} from "./api.js" */
-/** @import {Write} from "./writes.js" */
+/** @import {RetryBuilder, Write} from "./writes.js" */
 /** @typedef {{board: string, item: string, fields: Record<string, Value | null>}} Precondition */
 
 /** @type {Record<string, string>} Replaces the API's messages, which name boards and items by id. */
@@ -97,23 +97,17 @@ export class Form {
     dispatchEvent(new Event("formsubmitted"));
   }
 
-  /** Returns the id in the response. @param {Write} write */
-  async sendWrite(write) {
+  /** Returns the id in the response. @param {Write} write @param {RetryBuilder} [buildRetry] */
+  async sendWrite(write, buildRetry) {
     const warning = "The node does not respond, so this may have been saved. Finding out…";
-    const id = await sendWrite(write, () => this.showMessage(warning, "warning"));
+    const id = await sendWrite(write, () => this.showMessage(warning, "warning"), buildRetry);
     showNotice("write", describeOutcome(write.description, { outcome: "committed" }), "success");
     return id;
   }
 
-  /**
-   * @param {string} description
-   * @param {Operation[]} ops
-   * @param {string[]} tags For each of `ops`, the identity or version that its item must have.
-   * @param {Precondition[]} preconditions
-   */
-  commit(description, ops, tags = [], preconditions = []) {
-    const path = tags.length ? `v1/transactions?if_match=${tags.join()}` : "v1/transactions";
-    return this.sendWrite({ method: "POST", path, body: { ops, preconditions }, description });
+  /** @param {Parameters<typeof buildTransaction>} parameters */
+  commit(...parameters) {
+    return this.sendWrite(buildTransaction(...parameters));
   }
 
   /** Makes the form wait for each unresolved write, also one that another tab starts later. */
@@ -165,6 +159,18 @@ export class Form {
     closeRequest.preventDefault();
     this.showMessage("Discard what you typed? Close discards it.", "warning");
   }
+}
+
+/**
+ * @param {string} description
+ * @param {Operation[]} ops
+ * @param {string[]} tags For each of `ops`, the identity or version that its item must have.
+ * @param {Precondition[]} preconditions
+ * @returns {Write}
+ */
+export function buildTransaction(description, ops, tags = [], preconditions = []) {
+  const path = tags.length ? `v1/transactions?if_match=${tags.join()}` : "v1/transactions";
+  return { method: "POST", path, body: { ops, preconditions }, description };
 }
 
 /**

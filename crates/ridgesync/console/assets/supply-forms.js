@@ -5,9 +5,11 @@ import { createCheckbox, createIntegerField, createPicker, createSelect, MAX_CHO
 import { labelBoards, listBoards } from "./directory.js";
 import { createElement, createParagraph } from "./dom.js";
 import { formatField, formatTitle, isolateText } from "./format.js";
-import { openWriteForm } from "./forms.js";
+import { buildTransaction, openWriteForm } from "./forms.js";
 
 /** @import {Item, Operation} from "./api.js" */
+/** @import {Form} from "./forms.js" */
+/** @import {Write} from "./writes.js" */
 /** @typedef {{board: string, supply: Item, counter: string}} Counter */
 /** @typedef {{operation: Operation, tag: string, description: string}} Addition */
 
@@ -22,7 +24,7 @@ export function openCountForm(board, supply, action) {
   const amount = createAmountControl(action, () => ({ board, supply, counter: select.value }));
   select.onchange = amount.showResult;
   openWriteForm(`${action} ${formatTitle(supply)}`, [amount.element, element], action, (form) =>
-    amount.submitAddition(({ description, operation, tag }) => form.commit(description, [operation], [tag])),
+    amount.submitAddition(form, ({ description, operation, tag }) => buildTransaction(description, [operation], [tag])),
   );
 }
 
@@ -35,13 +37,13 @@ export function openMoveForm(board, task) {
   openWriteForm(`Move ${formatTitle(task)}`, [destination.element, draw.element], "Move", async (form) => {
     const { value: to, text: name } = destination.select.selectedOptions[0];
     /** @param {Addition} [drawn] */
-    const commitMove = (drawn) =>
-      form.commit(
+    const buildMove = (drawn) =>
+      buildTransaction(
         `move of ${formatTitle(task)} to ${name}${drawn ? `, with a ${drawn.description}` : ""}`,
         [{ op: "move", board, item: task.id, to }, ...(drawn ? [drawn.operation] : [])],
         [task.tags.identity, ...(drawn ? [drawn.tag] : [])],
       );
-    await (draw.getAmountControl()?.submitAddition(commitMove) ?? commitMove());
+    await (draw.getAmountControl()?.submitAddition(form, buildMove) ?? form.sendWrite(buildMove()));
   });
 }
 
@@ -140,23 +142,29 @@ function createAmountControl(action, getChoice, onShow = () => {}) {
       description: `${action.toLowerCase()} of ${amount.input.value} ${formatTitle(supply)}`,
     };
   };
-  /** Calls `commit` again if the supply has changed and the amount still needs no confirmation. @param {(addition: Addition) => Promise<unknown>} commit */
-  const submitAddition = async (commit) => {
-    for (let attemptCount = 0; attemptCount < MAX_DRAW_ATTEMPT_COUNT; attemptCount += 1) {
+  /**
+   * Tries again if the supply has changed and the amount still needs no confirmation.
+   * @param {Form} form @param {(addition: Addition) => Write} buildWrite
+   */
+  const submitAddition = (form, buildWrite) => {
+    const prepareAttempt = () => {
       // A search can have replaced the chosen supply by a later state.
       showResult();
       const counter = /** @type {Counter} */ (getCounter());
-      const addition = buildAddition(counter);
-      try {
-        return await commit(addition);
-      } catch (error) {
-        if (!isStaleWrite(error)) throw error;
-        const current = await reloadSupply(counter);
-        if (!current) throw new Error("The supply has been deleted since this form opened.");
-        if (current.id === counter.supply.id && Object.values(current.tags).includes(addition.tag)) throw error;
-      }
-    }
-    throw new Error("The count keeps changing, and this was not saved. Submit it again.");
+      return { counter, addition: buildAddition(counter) };
+    };
+    let [attempt, attemptCount] = [prepareAttempt(), 1];
+    return form.sendWrite(buildWrite(attempt.addition), async (error) => {
+      if (!isStaleWrite(error)) throw error;
+      const { counter, addition } = attempt;
+      const current = await reloadSupply(counter);
+      if (!current) throw new Error("The supply has been deleted since this form opened.");
+      if (current.id === counter.supply.id && Object.values(current.tags).includes(addition.tag)) throw error;
+      if (attemptCount === MAX_DRAW_ATTEMPT_COUNT)
+        throw new Error("The count keeps changing, and this was not saved. Submit it again.");
+      [attempt, attemptCount] = [prepareAttempt(), attemptCount + 1];
+      return buildWrite(attempt.addition);
+    });
   };
   amount.input.oninput = showResult;
   addEventListener("boardschanged", refreshResult);

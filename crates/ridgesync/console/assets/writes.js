@@ -6,6 +6,7 @@ import { addNotice, clearNotices } from "./notices.js";
 /** @typedef {{outcome: "committed" | "board_created" | "cancelled", id?: string}} Outcome */
 /** @typedef {{description: string, outcome: Promise<Outcome>}} UnresolvedWrite */
 /** @typedef {{method: string, path: string, body: object, description: string}} Write */
+/** @typedef {(error: unknown) => Promise<Write>} RetryBuilder Returns the next attempt at a refused write, or throws. */
 
 /** Local storage holds the description of each write, under this prefix and its `request_id`, until it is resolved. */
 const KEY_PREFIX = "ridgesync-write-";
@@ -28,24 +29,26 @@ export function listUnresolvedWrites() {
  * Returns the id in the response once `write` is saved, and throws once it is certain that it never will be.
  * @param {Write} write
  * @param {() => void} onResponseLost Called before the wait for the node, which has no time limit.
+ * @param {RetryBuilder} [buildRetry] All attempts share one `request_id`, so they have one outcome in every tab.
  */
-export async function sendWrite({ method, path, body, description }, onResponseLost) {
-  const requestId = generateId();
+export async function sendWrite(write, onResponseLost, buildRetry = (error) => Promise.reject(error)) {
+  const [requestId, description] = [generateId(), write.description];
   clearNotices("write");
-  const sendOrResolve = async () => {
+  /** @param {Write} attempt @returns {Promise<Outcome>} */
+  const sendOrResolve = async ({ method, path, body }) => {
     try {
       /** @type {{id: string}} */
       const { id } = await requestJson(method, path, { ...body, request_id: requestId });
-      return /** @type {Outcome} */ ({ outcome: "committed", id });
+      return { outcome: "committed", id };
     } catch (error) {
-      if (!isOutcomeUnknown(error)) throw error;
+      if (!isOutcomeUnknown(error)) return sendOrResolve(await buildRetry(error));
       onResponseLost();
       localStorage.setItem(LOST_WRITE_KEY, JSON.stringify({ requestId, description }));
       localStorage.removeItem(LOST_WRITE_KEY);
       return await resolveRequest(requestId, description);
     }
   };
-  const { outcome, id } = await trackWrite(requestId, description, sendOrResolve);
+  const { outcome, id } = await trackWrite(requestId, description, () => sendOrResolve(write));
   if (outcome === "cancelled") throw new Error("The node did not respond, and this was not saved. Submit it again.");
   return String(id);
 }

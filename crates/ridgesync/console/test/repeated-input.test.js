@@ -1,6 +1,7 @@
 // Input that repeats a write by accident: double taps, further key presses, and a second tab.
 
 import assert from "node:assert/strict";
+import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { attemptForm, createIncident, fillForm, findRow, openBoard, submitForm, tapButton } from "./browser.js";
 import { startDevices } from "./fleet.js";
@@ -61,6 +62,36 @@ test("a form in a second tab waits for the first tab's write, and both tabs say 
   await page.getByText("Saved: draw of 2 Hose.", { exact: true }).waitFor();
   assert.equal(await readCount(), 8);
 });
+
+for (const [tabName, outcome, expectedCount] of [
+  ["the same tab", "Saved", 108],
+  ["a second tab", "Not saved", 110],
+]) {
+  test(`a form in ${tabName} gives the final outcome of a draw that is sent again`, async (context) => {
+    const { device, cache, page, readCount } = await openCache(context);
+    const laterPage = tabName === "the same tab" ? page : await page.context().newPage();
+    if (laterPage !== page) await laterPage.goto(page.url());
+    const events = new EventEmitter();
+    await page.route("**/v1/transactions*", (route) => events.emit("route", route), { times: 1 });
+    const firstAttempt = once(events, "route");
+    await tapButton(page, "Draw");
+    const firstDialog = await attemptForm(page, { Amount: "2" });
+    const [route] = await firstAttempt;
+    await device.commit({ op: "add", board: cache, item: "hose", counter: "count", delta: 100 });
+    const response = await route.fetch();
+    await firstDialog.getByRole("button", { name: "Close" }).tap();
+    await firstDialog.waitFor({ state: "detached" });
+    await tapButton(laterPage, "Draw");
+    if (laterPage !== page) await laterPage.getByText("Earlier change.").waitFor();
+    const secondAttempt = page.waitForResponse(
+      (other) => other.url().includes("v1/transactions") && other.url() !== response.url(),
+    );
+    await route.fulfill({ response });
+    await secondAttempt;
+    const message = await laterPage.getByText("Earlier change.").textContent();
+    assert.deepEqual([message, await readCount()], [`Earlier change. ${outcome}: draw of 2 Hose.`, expectedCount]);
+  });
+}
 
 test("a page shows the outcome of each write that earlier pages left open", async (context) => {
   const { page } = await openCache(context);
