@@ -135,7 +135,7 @@ impl<'a> Index<'a> {
         }
         // The destination may be a board that the device does not store. A task that has only passed through `board`
         // still has the id of a row on any other board.
-        for id in content.departures.keys() {
+        for id in content.departures.keys().filter(|id| !content.deleted_departures.contains(*id)) {
             let found = self.match_item(board, id, true, |_| Match::Departed);
             matches.extend(found.into_iter().map(|(line, found)| (line, found.max(Match::Departed))));
         }

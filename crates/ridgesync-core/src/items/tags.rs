@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::succession::FIRST_SUCCESSOR_GENERATION;
-use super::{Birth, BoardMap, Slot};
+use super::{Birth, BoardMap, ItemKey, Slot};
 use crate::BoardId;
 use crate::serialization::compute_hash;
 
@@ -28,6 +28,23 @@ impl Slot {
     pub fn is_finally_deleted(&self) -> bool {
         let data = self.parse();
         data.content.find_final_delete().is_some() && data.location().is_some_and(|key| key.board.is_none())
+    }
+
+    /// Whether the location keys lead from this slot of `board`, through `boards` alone, to a delete.
+    pub fn leads_to_delete(&self, mut board: BoardId, boards: &BoardMap) -> bool {
+        let (mut slot, mut previous_stamp) = (self, None);
+        let find_slot = |board: BoardId, key: ItemKey<'_>| boards.get(&board)?.get_slot_by_key(key);
+        loop {
+            let data = slot.parse();
+            let Some(location) = data.location() else { return false };
+            let Some(address) = location.to_address() else {
+                return data.birth != Birth::Unknown
+                    || find_slot(board, data.get_successor_key(board)).is_none();
+            };
+            let is_later = previous_stamp.replace(address.stamp) < Some(address.stamp);
+            let Some(next) = find_slot(address.board, self.key()).filter(|_| is_later) else { return false };
+            (board, slot) = (address.board, next);
+        }
     }
 
     /// The tags of this slot of `board`.

@@ -11,7 +11,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
-use ridgesync_core::items::BoardState;
+use ridgesync_core::items::{BoardMap, BoardState};
 use ridgesync_core::{BoardId, BoardInfo, View};
 
 use super::blocking::run_blocking;
@@ -103,7 +103,7 @@ impl SnapshotWriter {
                 write_properties(&mut output, self.view.get_board_info(*board));
             }
             if self.request.include_departures {
-                write_departures(&mut output, *board, state);
+                write_departures(&mut output, *board, state, self.view.boards());
             }
             output.push(b'}');
             self.boards.pop_front();
@@ -149,14 +149,23 @@ fn write_properties(output: &mut Vec<u8>, board: BoardInfo) {
     }
 }
 
-/// Appends `"departures":{..}`, unless no task has left `board`.
-fn write_departures(output: &mut Vec<u8>, board: BoardId, state: &BoardState) {
+/// Appends `"departures":{..}`, and `"deleted_departures":[..]`, unless they are empty.
+fn write_departures(output: &mut Vec<u8>, board: BoardId, state: &BoardState, boards: &BoardMap) {
     let hidden_ids = state.slots().filter(|slot| slot.shown_kind().is_none()).map(|slot| slot.id());
     let departures: BTreeMap<_, _> =
         hidden_ids.filter_map(|id| Some((id, state.find_departure(board, id)?))).collect();
     if !departures.is_empty() {
         write_key(output, b"departures");
         write_json(output, &departures);
+    }
+    let deleted_ids = Vec::from_iter(departures.into_keys().filter(|id| {
+        state
+            .slots_with_id(id.as_bytes())
+            .all(|slot| slot.is_located() || slot.leads_to_delete(board, boards))
+    }));
+    if !deleted_ids.is_empty() {
+        write_key(output, b"deleted_departures");
+        write_json(output, &deleted_ids);
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Status, sessions, peers and sync results use the node's own types, such as [`NodeStatus`](crate::NodeStatus).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use ridgesync_core::items::{ConflictId, Item, ItemKind, ItemTags, Operation, PendingTask, Value};
 use ridgesync_core::{BoardId, DeviceId, Dot};
@@ -216,6 +216,9 @@ pub struct BoardContent {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub departures: BTreeMap<String, BoardId>,
+    /// The ids in `departures` whose tasks have all been deleted since, on boards that the device stores.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub deleted_departures: BTreeSet<String>,
     /// With `include_properties`: the board's name in this snapshot. Absent until it has arrived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
