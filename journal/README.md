@@ -256,6 +256,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [complete-meeting-leaves-steps-unapplied](bug-complete-meeting-leaves-steps-unapplied.md) | After a complete meeting with the archive, a tablet held back all that it had downloaded |
 | [conflict-lists-differ](bug-conflict-lists-differ.md) | Devices with the same transactions listed different lost moves |
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
+| [console-saves-draw-after-not-saved](bug-console-saves-draw-after-not-saved.md) | The console said "Not saved", and then saved that draw |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
@@ -311,8 +312,10 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
 | [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
 | [import-pairs-left-board-with-namesake](bug-import-pairs-left-board-with-namesake.md) | A tablet refused a file with the namesake of a closed board that it had imported |
+| [import-skips-deleted-moved-task](bug-import-skips-deleted-moved-task.md) | An import did not restore a deleted task that had moved |
 | [import-takes-id-of-existing-item](bug-import-takes-id-of-existing-item.md) | An imported row took the id of a task that had been moved to its board |
 | [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |
+| [interrupted-replacement-keeps-space](bug-interrupted-replacement-keeps-space.md) | A kill left a mirror's temporary file, whose space a full disk never got back |
 | [join-before-name-keeps-board-nameless](bug-join-before-name-keeps-board-nameless.md) | A board that was joined before the archive had its name stayed nameless |
 | [join-beyond-hop-limit](bug-join-beyond-hop-limit.md) | A join through more than 16 relays never ended |
 | [join-by-name-check-undoes-join](bug-join-by-name-check-undoes-join.md) | The check of a join by name undid correct joins |
@@ -383,6 +386,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [repeated-backup-is-nested](bug-repeated-backup-is-nested.md) | A second backup by the manual went inside the first |
 | [repeated-close-is-not-written-back](bug-repeated-close-is-not-written-back.md) | A retried closing of a board undid its reopening |
 | [repeated-field-drops-value](bug-repeated-field-drops-value.md) | Of two values for one field, the command line silently used the last |
+| [repeated-field-name-drops-value](bug-repeated-field-name-drops-value.md) | A repeated name in `fields` or `counters` lost one of its values |
 | [repeated-if-drops-condition](bug-repeated-if-drops-condition.md) | Of several conditions on one field, the command line sent only the last |
 | [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |
 | [replacement-cannot-join-without-archive](bug-replacement-cannot-join-without-archive.md) | Without an archive, a destroyed tablet's replacement could not join its board |
