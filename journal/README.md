@@ -402,6 +402,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
 | [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
 | [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | A resumed transfer with a large item needed windows of 6 kB |
+| [retry-beats-unseen-edits](bug-retry-beats-unseen-edits.md) | K8: a retry stayed if it had overwritten an edit that its device did not show |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lost without a conflict |
 | [returned-move-unlisted-beside-0-4](bug-returned-move-unlisted-beside-0-4.md) | Open: a lost move back to its source is not listed if the winner's author runs 0.4.0 |
 | [returned-task-is-lost-to-namesake](bug-returned-task-is-lost-to-namesake.md) | A task of 0.3.0 that had returned to its board was lost to the succession of its namesake |

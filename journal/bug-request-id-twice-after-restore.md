@@ -10,7 +10,7 @@
 
 A board that is created with a `request_id` gets an entry without operations that carries the hash.
 
-What no fix can give: until the first entry returns, the retry has a new id and the count is wrong; a repeated `set` or `move` beats the edits that the device did not show (those that it did are [written back](bug-retry-after-trimmed-return-reverts-edit.md)); and a board that is created again before then exists twice. The device has no information that distinguishes those from first requests, and its writes must stay available.
+What no fix can give: until the first entry returns, the retry has a new id and the count is wrong; a repeated `set` or `move` beats later edits, which are then [written back](bug-retry-beats-unseen-edits.md); and a board that is created again before then exists twice. The device has no information that distinguishes those from first requests, and its writes must stay available.
 
 **Test.** `retry_before_meeting_after_restore`, `request_id_unknown_after_trimmed_return`, `board_request_id_after_restore`, and 60 random histories in `tests/meetings/restores.rs`.
 

@@ -20,11 +20,8 @@ Three ways to remove the cause were rejected. A hash in trimmed entries would ad
 The meeting that returns a trimmed entry cannot bring it whole, since the peer has no more. A request that cannot be checked cannot be dated earlier, since a first request must beat what its device shows.
 
 **What remains.** Until the first entry is whole, the retry gets a new id and its values show. No fix exists: after a snapshot the device's state is the same whichever `request_id` the first transaction had, and it must accept a first request.
-An edit that the device did not show at the retry still loses to it, as after a retry before any meeting. Writing those back from the log [lost data, and was undone](bug-write-back-loses-edits.md).
-If such an edit arrives only after the write-back, it loses to that in the same way: a task whose retried delete had beaten a move returns to its earlier board, with the other edits of that transaction.
+An [archive undoes](bug-retry-beats-unseen-edits.md) most retries that the device leaves.
 
-**Test.** `retry_after_trimmed_return_reverts_edit`, and `tests/meetings/repeated_requests.rs` with 300 random histories; 8,000 passed once. Expected failures: `retry_after_trimmed_return_gets_new_id`,
-`retried_create_leaves_second_item`, `retry_before_meeting_reverts_edit`, `retry_before_meeting_reverts_move`, `retry_before_meeting_reverts_rename`, `retry_before_meeting_resets_fields`,
-`write_back_beats_unseen_move`, `retried_move_of_upgraded_task_stays` and `rebuild_prevents_write_back`.
+**Test.** `retry_after_trimmed_return_reverts_edit`, and `tests/meetings/repeated_requests.rs` with 300 random histories; 8,000 passed once. `retry_after_trimmed_return_gets_new_id` is an expected failure.
 
 **Cost.** One scan of the own entries when they have returned, and one of the log if a request was repeated. Not measured.

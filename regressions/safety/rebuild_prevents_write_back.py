@@ -1,5 +1,5 @@
 """Expected: a retry is written back, also if the tablet rebuilds its store before it meets an archive (A5, S11).
-Open: the rebuild loses the record of what the retry has overwritten, so the crew mate's later edit stays lost.
+Once: the rebuild loses the record of what the retry has overwritten, so the crew mate's later edit stays lost.
 """
 
 import signal

@@ -1,5 +1,5 @@
 """Expected: the write-back of a retried `move` also returns a task of 0.3.0 to the board of a later move (A5).
-Open: a retry that has moved or deleted an item without a birth is not written back.
+Once: a retry that has moved or deleted an item without a birth is not written back.
 """
 
 from support.case import IS_CONTROL, check_condition

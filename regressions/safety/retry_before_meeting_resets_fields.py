@@ -1,4 +1,4 @@
-"""Expected: a repeated `request_id` writes nothing (A5). Open: a restored tablet that retries before any meeting
+"""Expected: a repeated `request_id` writes nothing (A5). Once: a restored tablet that retries before any meeting
 commits again, and its `create` beats a crew mate's later edit (L4).
 """
 

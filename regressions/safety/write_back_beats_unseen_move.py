@@ -1,5 +1,5 @@
 """Expected: a repeated request writes nothing, so a move and an edit that its device has not seen stay (A5, B3).
-Open: the write-back of a retried `delete` beats a move that arrives after it. The task returns to its earlier board,
+Once: the write-back of a retried `delete` beats a move that arrives after it. The task returns to its earlier board,
 with the edit from the transaction of that move.
 """
 

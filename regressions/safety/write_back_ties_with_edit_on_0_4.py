@@ -1,5 +1,5 @@
 """Expected: an edit that causally follows a retried request also beats its write-back (G7, B1).
-Open: after a write from a fast clock, a device of 0.4.0 gives that edit the stamp of the write-back. The greater value
+Once: after a write from a fast clock, a device of 0.4.0 gives that edit the stamp of the write-back. The greater value
 wins the tie, so the latest edit is lost.
 """
 

@@ -36,6 +36,9 @@ pub struct Tuning {
     pub min_shared_wait_ms: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
+    /// One step of the search for the edits that retries have overwritten reads this many entries, so that sessions do not
+    /// wait for a long log. With 0 there is no search, as on release 0.4.
+    pub max_retry_scan_count: u32,
 }
 
 impl Default for Tuning {
@@ -55,6 +58,7 @@ impl Default for Tuning {
             max_planned_bytes: 512 << 20,
             min_shared_wait_ms: 1_000,
             max_unsummarized_notice_count: 16,
+            max_retry_scan_count: 1 << 17,
         }
     }
 }
@@ -83,6 +87,7 @@ impl Tuning {
             max_planned_bytes: default.max_planned_bytes,
             min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
+            max_retry_scan_count: default.max_retry_scan_count,
         }
     }
 }

@@ -74,6 +74,7 @@ impl<S: Store> Replica<S> {
                 || replica.repair_orphans(now)?
                 || replica.compensate_repeated_requests(now)?
                 || replica.revert_repeated_writes(now)?
+                || replica.revert_marked_retries(now)?
                 || replica.leave_kept_boards()?
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?;

@@ -13,6 +13,7 @@ mod hidden_boards;
 mod imports;
 mod ingest;
 mod local_writes;
+mod marked_retries;
 mod persistence;
 mod private_boards;
 mod recovery;
@@ -34,6 +35,7 @@ use self::advance::Frontier;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
+use self::marked_retries::RetrySearch;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
 use self::slot_expiry::ExpiryProgress;
@@ -119,6 +121,7 @@ pub struct Replica<S> {
     task_index: TaskIndex,
     restoration: RestorationProgress,
     future_stamps: FutureStamps,
+    retry_search: Option<RetrySearch>,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
     /// Set by [`Replica::fork`]. The original writes the repairs.
@@ -188,6 +191,7 @@ impl<S: Store> Replica<S> {
             frontier: Frontier::default(),
             restoration: RestorationProgress::default(),
             future_stamps: FutureStamps::default(),
+            retry_search: None,
             expiry: ExpiryProgress::default(),
             task_index,
             has_unchecked_changes: true,
@@ -282,6 +286,7 @@ impl<S: Store> Replica<S> {
             task_index,
             restoration,
             future_stamps,
+            retry_search,
             has_unchecked_changes,
             downloads,
             measured_update_count,
@@ -306,6 +311,7 @@ impl<S: Store> Replica<S> {
         *task_index = create_task_index(state);
         *restoration = RestorationProgress::default();
         *future_stamps = FutureStamps::default();
+        *retry_search = None;
         *has_unchecked_changes = true;
         // The host can drop the end of a response with the failed work. One that continues reports itself again.
         *downloads = Downloads::default();

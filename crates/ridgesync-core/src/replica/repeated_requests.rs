@@ -14,9 +14,8 @@ use crate::entry::RequestHash;
 use crate::items::{Amount, Effect, SliceOperation, add_wall_time, parse_slice};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, Time};
-
-type Slices = Vec<(BoardId, Vec<u8>)>;
+use crate::writes::Slices;
+use crate::{Dot, DotSet, EntryRef, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Compensates the repeated requests among the returned entries that have become visible. Returns whether any had.
@@ -45,17 +44,18 @@ impl<S: Store> Replica<S> {
                 self.append_compensation(hash, slices.clone(), &copies, now)?;
             }
         }
+        self.mark_retries(&returned_hashes, &stored_hashes, now)?;
         self.record(Event::RequestsChecked(returned)).map(|()| true)
     }
 
     /// The entry follows `copies`, also if this device has never shown their boards.
-    fn append_compensation(
+    pub(super) fn append_compensation(
         &mut self,
         hash: RequestHash,
         mut slices: Slices,
         copies: &[(Dot, Stamp)],
         now: Time,
-    ) -> Result<(), StoreError> {
+    ) -> Result<Dot, StoreError> {
         self.drop_gateway_boards()?;
         let state = &mut self.state;
         state.dependencies =
@@ -63,7 +63,7 @@ impl<S: Store> Replica<S> {
         copies.iter().for_each(|(_, stamp)| state.counters.clock.observe(*stamp));
         let stamp = state.counters.clock.issue_stamp(now.wall_s);
         add_wall_time(&mut slices, stamp, now.wall_s);
-        self.append_entry(stamp, Some(hash), &slices).map(drop)
+        self.append_entry(stamp, Some(hash), &slices)
     }
 }
 

@@ -132,6 +132,7 @@ impl<S: Store> Replica<S> {
 
     /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
     pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        self.index_retry_markers(entries)?;
         let own = entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device);
         let returned: DotSet = own.clone().map(|entry| entry.dot).collect();
         let has_request = own.clone().any(|entry| entry.as_ref().request_hash().is_some());

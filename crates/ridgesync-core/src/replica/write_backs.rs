@@ -12,8 +12,8 @@ use crate::items::{SliceOperation, WriteTime, parse_slice};
 use crate::serialization::compute_hash;
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
-use crate::writes::{Overwrite, Retries, list_new_writes};
-use crate::{BoardId, Entry, Stamp, Time};
+use crate::writes::{Overwrite, Retries, Slices, WRITE_BACK_HASH, list_new_writes};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Records what the `slices` of a request are about to overwrite, if the device may already show its first commit.
@@ -55,22 +55,39 @@ impl<S: Store> Replica<S> {
         {
             return Ok(false);
         }
-        let mut retries = Retries::new(self.group_own_requests()?, state.added.overwrites.iter());
+        let mut retries =
+            Retries::new(self.group_repeated_requests(state.device)?, state.added.overwrites.iter());
         if !retries.is_empty() {
             self.store.scan_dots(&state.visible, &mut |entry| retries.observe_entry(entry))?;
         }
-        for slices in retries.build_write_backs(&state.boards) {
-            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
-            self.append_entry(stamp, None, &slices)?;
-            self.has_unchecked_changes = true;
-        }
+        self.append_write_backs(&retries.build_write_backs(&state.boards), now)?;
         self.record(Event::OverwritesChecked).map(|()| true)
     }
 
-    /// The visible own entries with a request hash, grouped by that hash, their values and their additions.
-    fn group_own_requests(&self) -> Result<impl Iterator<Item = Vec<Entry>> + use<S>, StoreError> {
+    pub(super) fn append_write_backs(&mut self, write_backs: &[Slices], now: Time) -> Result<(), StoreError> {
+        for slices in write_backs {
+            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+            self.append_entry(stamp, Some(WRITE_BACK_HASH), slices)?;
+            self.has_unchecked_changes = true;
+        }
+        Ok(())
+    }
+
+    /// Each group of several visible entries of `device` that have one request hash, equal values and equal additions. A
+    /// group is ascending by stamp.
+    pub(super) fn group_repeated_requests(
+        &self,
+        device: DeviceId,
+    ) -> Result<impl Iterator<Item = Vec<Entry>> + use<S>, StoreError> {
+        let mut dots = BTreeMap::<u64, Vec<Dot>>::new();
+        self.store.scan_dots(&self.state.visible.select_device(device), &mut |entry| {
+            if let Some(hash) = entry.request_hash().filter(|hash| *hash != WRITE_BACK_HASH) {
+                dots.entry(hash.0).or_default().push(entry.dot);
+            }
+        })?;
+        let repeated: DotSet = dots.into_values().filter(|dots| dots.len() > 1).flatten().collect();
         let mut requests = BTreeMap::<_, Vec<Entry>>::new();
-        self.store.scan_dots(&self.state.select_own_dots(&self.state.visible), &mut |entry| {
+        self.store.scan_dots(&repeated, &mut |entry| {
             let Some(hash) = entry.request_hash() else { return };
             let writes = list_new_writes(entry.stamp, entry.slices());
             let values =
@@ -78,7 +95,8 @@ impl<S: Store> Replica<S> {
             let content_hash = compute_hash(&(BTreeSet::from_iter(values), negate_additions(entry)));
             requests.entry((hash.0, content_hash)).or_default().push(entry.to_entry());
         })?;
-        Ok(requests.into_values())
+        requests.values_mut().for_each(|entries| entries.sort_by_key(|entry| (entry.stamp, entry.dot)));
+        Ok(requests.into_values().filter(|entries| entries.len() > 1))
     }
 }
 

@@ -136,6 +136,8 @@ pub(crate) enum Event {
     VersionsOverwritten(Vec<crate::writes::Overwrite>),
     /// The recorded overwrites need no further write-back.
     OverwritesChecked,
+    /// These entries mark retries.
+    RetriesMarked(DotSet),
     ForeignWritesLearned(super::ForeignWrites),
     FutureAgesRemoved {
         wall_s: u64,
@@ -254,6 +256,7 @@ impl State {
             }
             VersionsOverwritten(writes) => self.added.overwrites.extend(writes),
             OverwritesChecked => self.added.overwrites.clear(),
+            RetriesMarked(dots) => _ = self.added.retry_markers.insert_all(&dots),
             RequestsChecked(dots) => {
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
             }

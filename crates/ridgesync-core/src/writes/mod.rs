@@ -1,17 +1,28 @@
 //! The last-writer-wins writes of slices and slots, in an owned form that can be compared and stored.
 
+mod item_log;
 mod retries;
+mod retry_log;
 mod write_back;
+
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::retries::Retries;
+pub(crate) use self::retry_log::RetryLog;
+use crate::entry::RequestHash;
 use crate::items::{
     Birth, BoardMap, BoardUpdate, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
     StampedField, ValueRef, parse_slice,
 };
 use crate::serialization::serialize;
 use crate::{BoardId, Stamp};
+
+/// The request hash of every write-back.
+pub(crate) const WRITE_BACK_HASH: RequestHash = RequestHash(1);
+
+pub(crate) type Slices = Vec<(BoardId, Vec<u8>)>;
 
 /// One field of an item, or its location.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -99,6 +110,13 @@ impl Version {
 }
 
 impl WrittenValue {
+    /// The value of a removed field.
+    fn get_null() -> &'static Self {
+        static NULL: LazyLock<WrittenValue> =
+            LazyLock::new(|| WrittenValue::Field(serialize(&ValueRef::Null)));
+        &NULL
+    }
+
     fn parse_field(&self) -> Option<ValueRef<'_>> {
         let Self::Field(bytes) = self else { return None };
         postcard::from_bytes(bytes).ok()
@@ -138,6 +156,16 @@ impl<'a> SliceOperation<'a> {
         let fields = self.list_registers(board, stamp).map(|register| (Some(register.name), register.stamp));
         let stamps = fields.chain(self.list_locations(board, stamp).into_iter().map(|key| (None, key.stamp)));
         stamps.map(|(field, stamp)| (WriteTarget::new(board, self.key(), field), stamp)).collect()
+    }
+
+    /// Whether it is the half of a move that leaves `board`. The other half has all its writes.
+    fn is_departure(&self, board: BoardId) -> bool {
+        match &self.effect {
+            Effect::Repair { locations, .. } => {
+                matches!(locations[..], [key] if key.board.is_some_and(|other| other != board))
+            }
+            effect => matches!(effect, Effect::MoveOut { .. }),
+        }
     }
 
     /// Its fields, if it is on `board` and writes `stamp`.

@@ -2,13 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::write_back::build_write_back;
-use super::{Overwrite, Version, Write, WriteTarget, WrittenValue, list_new_writes};
-use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{BoardMap, parse_slice};
-use crate::{BoardId, Entry, EntryRef, Stamp};
-
-type Slices = Vec<(BoardId, Vec<u8>)>;
+use super::write_back::{build_write_back, is_id_free};
+use super::{Overwrite, Slices, Version, Write, WriteTarget, WrittenValue, list_new_writes};
+use crate::items::{Birth, BoardMap, parse_slice};
+use crate::{Entry, EntryRef, Stamp};
 
 /// The retries of a device, and what it knows of the other writes to their targets.
 #[derive(Default)]
@@ -110,11 +107,17 @@ impl Retries {
             if stamps.last() > Some(&replaced.stamp) {
                 return None;
             }
+            // Only a log without gaps shows that the item is to be deleted.
+            if replaced.value == WrittenValue::Location(None) && replaced.value != written.value {
+                return None;
+            }
             values.extend((replaced.value != written.value).then_some((target, &replaced.value)));
         }
-        build_write_back(boards, entry.as_ref(), |target| values.get(target).copied()).filter(|slices| {
-            slices.iter().map(|(_, slice)| slice.len()).sum::<usize>() <= MAX_ENTRY_LENGTH / 2
-        })
+        build_write_back(
+            entry.as_ref(),
+            |target| values.get(target).copied(),
+            |key, origin| key.birth != Birth::Unknown && is_id_free(boards, key, origin, |_| false),
+        )
     }
 
     /// The latest version that the device showed before `write` and the retries that directly precede it, or that their

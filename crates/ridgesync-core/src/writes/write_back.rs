@@ -2,32 +2,32 @@
 
 use smallvec::{SmallVec, smallvec};
 
-use super::{Version, WriteTarget, WrittenValue};
+use super::{Slices, Version, WriteTarget, WrittenValue};
+use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{
-    Birth, BoardMap, Content, Effect, Field, Location, SliceOperation, StampedField, WriteTime,
+    Birth, BoardMap, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, WriteTime,
     collect_slices, find_wall_s, parse_slice,
 };
 use crate::{BoardId, EntryRef, Stamp};
 
-/// The slices that replace each write of `entry` for which `get_value` returns a value. Returns `None` if an item cannot
-/// return to its board among `boards`.
+/// The slices that replace each write of `entry` for which `get_value` returns a value. Returns `None` if they are too
+/// long, or if `can_return` refuses an item and its board.
 ///
 /// They keep each item's birth and restamp no other field, so every write that beats `entry` also beats them.
 pub(super) fn build_write_back<'a>(
-    boards: &BoardMap,
     entry: EntryRef<'a>,
     get_value: impl Fn(&WriteTarget) -> Option<&'a WrittenValue>,
-) -> Option<Vec<(BoardId, Vec<u8>)>> {
+    can_return: impl Fn(ItemKey<'_>, BoardId) -> bool,
+) -> Option<Slices> {
     let (wall_s, mut operations) = (find_wall_s(entry), Vec::new());
     for (board, slice) in entry.slices() {
-        // The arrival of a move has all its writes.
-        for operation in parse_slice(slice).filter(|other| !matches!(other.effect, Effect::MoveOut { .. })) {
+        for operation in parse_slice(slice).filter(|other| !other.is_departure(board)) {
             let writes: Vec<(WriteTarget, Version)> = operation.list_new_writes(board, entry.stamp);
             let (mut fields, mut origin) = (SmallVec::new(), None);
             for (target, _) in &writes {
                 match (target.field.as_deref(), get_value(target)) {
                     (_, None) => {}
-                    (None, Some(WrittenValue::Location(location))) => origin = Some((*location)?),
+                    (None, Some(WrittenValue::Location(location))) => origin = Some(*location),
                     (name, Some(value)) => fields.push(Field { name: name?, value: value.parse_field()? }),
                 }
             }
@@ -35,7 +35,14 @@ pub(super) fn build_write_back<'a>(
             let effects = match origin {
                 None if fields.is_empty() => continue,
                 None => vec![(board, Effect::Update { fields, deltas: SmallVec::new() })],
-                Some(origin) if can_return(boards, &operation, origin) => {
+                // A delete has no fields, so they need a further write-back.
+                Some(None) => {
+                    vec![(
+                        board,
+                        Effect::Delete { is_supply: matches!(operation.birth, Birth::Supply { .. }) },
+                    )]
+                }
+                Some(Some(origin)) if can_return(operation.key(), origin) => {
                     build_return(board, origin, &fields, stamp)
                 }
                 Some(_) => return None,
@@ -48,14 +55,22 @@ pub(super) fn build_write_back<'a>(
         }
     }
     operations.sort_unstable();
-    Some(collect_slices(&Vec::from_iter(operations.into_iter().map(|(_, board, bytes)| (board, bytes)))))
+    let slices =
+        collect_slices(&Vec::from_iter(operations.into_iter().map(|(_, board, bytes)| (board, bytes))));
+    (slices.iter().map(|(_, slice)| slice.len()).sum::<usize>() <= MAX_ENTRY_LENGTH / 2).then_some(slices)
 }
 
-/// Whether the item of `operation` has a birth, and no other item has taken its id on `origin`.
-fn can_return(boards: &BoardMap, operation: &SliceOperation<'_>, origin: BoardId) -> bool {
-    let mut namesakes = boards.get(&origin).into_iter().flat_map(|state| state.slots_with_id(operation.item));
-    operation.birth != Birth::Unknown
-        && !namesakes.any(|slot| slot.is_located() && slot.key() != operation.key())
+/// Whether no other item has the id of `key` on `origin`, apart from those for whose location `is_leaving` holds.
+pub(super) fn is_id_free(
+    boards: &BoardMap,
+    key: ItemKey<'_>,
+    origin: BoardId,
+    is_leaving: impl Fn(&WriteTarget) -> bool,
+) -> bool {
+    let mut namesakes = boards.get(&origin).into_iter().flat_map(|state| state.slots_with_id(key.id));
+    !namesakes.any(|slot| {
+        slot.is_located() && slot.key() != key && !is_leaving(&WriteTarget::new(origin, slot.key(), None))
+    })
 }
 
 /// The effects that locate an item of `board` on `origin` and write `fields`. The other values follow in an ordinary repair.

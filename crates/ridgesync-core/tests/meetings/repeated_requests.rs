@@ -16,8 +16,16 @@ const TABLET: usize = 0;
 const MATE: usize = 1;
 const ARCHIVE: usize = 2;
 
-/// A fleet with the task `t` on X, and a backup of the tablet.
+/// Like [`create_searching_fleet`], but only the tablet writes back, as beside an archive of release 0.4.
 fn create_fleet() -> (Fleet, MemoryStore) {
+    let (mut fleet, backup) = create_searching_fleet();
+    fleet.tuning.max_retry_scan_count = 0;
+    fleet.restart(ARCHIVE);
+    (fleet, backup)
+}
+
+/// A fleet with the task `t` on X, and a backup of the tablet.
+fn create_searching_fleet() -> (Fleet, MemoryStore) {
     let mut fleet = Fleet::new(&["XY", "XYZ", "*"]);
     fleet.commit(TABLET, build_create(&fleet, "t", "open"));
     fleet.meet_all();
@@ -364,8 +372,7 @@ impl History {
 }
 
 /// Returns the count of the retries that have committed.
-fn run_history(seed: u64) -> usize {
-    let (fleet, backup) = create_fleet();
+fn run_history(seed: u64, (fleet, backup): (Fleet, MemoryStore)) -> usize {
     let (requests, expected, retried) = Default::default();
     let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected, retried };
     (0..4).for_each(|index| _ = history.commit_random(MATE, &index.to_string(), true));
@@ -392,7 +399,8 @@ fn run_history(seed: u64) -> usize {
             _ => {
                 let index = history.random.random_range(0..history.requests.len());
                 let request = history.requests[index].clone();
-                // A delete beats a concurrent move, but not the other operations of its transaction.
+                // A delete and its write-back beat a concurrent move, but not the other operations of its transaction, until
+                // an archive has both (`write_back_beats_move_until_archive`). `run_unseen_history` omits this meeting.
                 if is_exact || request.as_array().unwrap().iter().any(|operation| operation["op"] == "delete")
                 {
                     history.fleet.run_meeting(TABLET, MATE, true);
@@ -418,16 +426,25 @@ fn run_history(seed: u64) -> usize {
     retry_count
 }
 
-#[test]
-fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction() {
-    let run_seed = |seed| std::panic::catch_unwind(|| run_history(seed)).map_err(|_| seed);
-    let results: Vec<_> = (0..300).map(run_seed).collect();
+/// Calls `run` with `seed_count` seeds. It returns the count of the retries that have committed.
+fn run_seeds(seed_count: u64, run: fn(u64) -> usize) {
+    let results =
+        Vec::from_iter((0..seed_count).map(|seed| std::panic::catch_unwind(|| run(seed)).map_err(|_| seed)));
     assert_eq!(
         Vec::from_iter(results.iter().filter_map(|result| result.err())),
         [0u64; 0],
         "these seeds failed"
     );
-    assert!(results.into_iter().flatten().sum::<usize>() >= 300, "too few retries have committed");
+    assert!(
+        results.into_iter().flatten().sum::<usize>() as u64 >= seed_count,
+        "too few retries have committed"
+    );
+}
+
+#[test]
+fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction() {
+    run_seeds(300, |seed| run_history(seed, create_fleet()));
+    run_seeds(300, |seed| run_history(seed, create_searching_fleet()));
 }
 
 #[test]
@@ -453,5 +470,119 @@ fn an_edit_that_directly_follows_a_retry_beats_its_write_back() {
             Some(('X', json!("done"))),
             "lead_s {lead_s}, lag_s {lag_s}"
         );
+    }
+}
+
+/// The tablet only repeats requests, and the mate's further edits reach it after that. Returns the count of the retries.
+fn run_unseen_history(seed: u64) -> usize {
+    let (mut fleet, _) = create_searching_fleet();
+    let second_archive = fleet.add_device("*");
+    let (requests, expected, retried) = Default::default();
+    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected, retried };
+    (0..4).for_each(|index| _ = history.commit_random(MATE, &index.to_string(), true));
+    history.fleet.meet_all();
+    let backup = history.fleet.replicas[TABLET].store().clone();
+    // Before any meeting, a retry stays if it names another birth than its first commit.
+    let is_after_meeting = seed.is_multiple_of(2);
+    for step in 0..10 {
+        if history.random.random() {
+            let shows_tasks =
+                TASKS.iter().all(|item| history.list_copies(TABLET, item) == history.list_copies(MATE, item));
+            let request = history.commit_random(
+                TABLET,
+                &history.requests.len().to_string(),
+                is_after_meeting && shows_tasks,
+            );
+            history.requests.extend(request);
+        } else {
+            history.commit_random(MATE, &format!("early {step}"), is_after_meeting);
+        }
+        history.fleet.meet_all();
+    }
+    match is_after_meeting {
+        true => restore_from_snapshots(&mut history.fleet, &backup),
+        false => restore_tablet(&mut history.fleet, &backup),
+    }
+    let mut retry_count = 0;
+    for step in 0..12 {
+        if history.requests.is_empty() || history.random.random_ratio(1, 5) {
+            history.commit_random(MATE, &format!("late {step}"), false);
+        } else {
+            let index = history.random.random_range(0..history.requests.len());
+            let request = history.requests[index].clone();
+            retry_count += usize::from(history.commit(TABLET, &request, &index.to_string(), true));
+        }
+    }
+    for _ in 0..8 {
+        let [dialer, listener] =
+            [TABLET, MATE, ARCHIVE, second_archive].choose_multiple_array(&mut history.random).unwrap();
+        history.fleet.run_meeting(dialer, listener, true);
+        if history.random.random_ratio(1, 4) {
+            history.fleet.restart(listener);
+        }
+    }
+    history.fleet.meet_all();
+    find_outcome(&mut history.fleet, "t");
+    history.check_tasks(ARCHIVE);
+    history.check_outcome(true);
+    let cut = history.fleet.replicas[ARCHIVE].view().visible_cut().clone();
+    history.fleet.restart(ARCHIVE);
+    history.fleet.meet_all();
+    assert_eq!(*history.fleet.replicas[ARCHIVE].view().visible_cut(), cut, "the write-backs do not end");
+    retry_count
+}
+
+#[test]
+fn random_retries_keep_the_edits_that_their_device_has_not_shown() {
+    run_seeds(200, run_unseen_history);
+}
+
+#[test]
+fn the_item_of_a_retried_create_stays_only_if_a_user_edits_it() {
+    for (is_edited, is_edit_late) in [(false, false), (true, false), (true, true)] {
+        let (mut fleet, backup) = create_searching_fleet();
+        let (request, edit) = (build_create(&fleet, "new", "open"), build_delete(&fleet, 'X', "new"));
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.run_meeting(TABLET, MATE, true);
+        if is_edited {
+            let note =
+                json!([{"op": "set", "board": fleet.boards[&'X'], "item": "new", "fields": {"note": 1}}]);
+            commit_request(&mut fleet, MATE, &note, "note");
+        }
+        fleet.run_meeting(if is_edit_late { TABLET } else { MATE }, ARCHIVE, true);
+        assert_eq!(find_outcome(&mut fleet, "new"), is_edited.then(|| ('X', json!("open"))));
+    }
+}
+
+#[test]
+fn without_an_archive_the_author_undoes_a_retry_from_its_log() {
+    let mut fleet = Fleet::new(&["XY", "XYZ", "XYZ"]);
+    fleet.commit(TABLET, build_create(&fleet, "t", "open"));
+    let backup = fleet.replicas[TABLET].store().clone();
+    let (request, edit) = (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'Z'));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Z', json!("open"))));
+}
+
+#[test]
+fn a_retry_from_a_slow_clock_does_not_undo_its_first_commit() {
+    for (lag_s, follows_edit) in [(100, true), (86_400, true), (86_400, false)] {
+        let (mut fleet, backup) = create_searching_fleet();
+        fleet.now.wall_s += 600;
+        let [edit, request] = ["assigned", "done"].map(|status| build_set(&fleet, "t", status));
+        commit_request(&mut fleet, MATE, &edit, "edit");
+        if follows_edit {
+            fleet.meet_all();
+        }
+        commit_history(&mut fleet, &[(TABLET, &request)]);
+        restore_tablet(&mut fleet, &backup);
+        fleet.now.wall_s -= lag_s;
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.now.wall_s += lag_s;
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))), "lag_s {lag_s}");
     }
 }
