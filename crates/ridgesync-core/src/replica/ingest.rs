@@ -100,6 +100,8 @@ impl<S: Store> Replica<S> {
             }
             Delivery::Neighbors(boards) if state.neighborhood.is_known(&boards) => Ok(()),
             Delivery::Neighbors(boards) => {
+                let boards =
+                    boards.map(|boards| state.neighborhood.restrict_boards(&boards, &state.directory));
                 self.state.volatile.neighbors_learned_s = wall_s;
                 self.record(Event::NeighborsLearned(boards))
             }
@@ -253,6 +255,12 @@ impl<S: Store> Replica<S> {
     }
 
     fn learn_request(&mut self, mut request: JoinRequest, wall_s: u64) -> Result<(), StoreError> {
+        let boards = self.state.neighborhood.restrict_boards(&request.boards, &self.state.directory);
+        // An empty set would close the request.
+        if !boards.is_empty() {
+            (request.snapshot_boards, request.boards) =
+                (request.snapshot_boards.intersection(&boards), boards);
+        }
         // A device with an emptied disk or a corrected clock can issue a lower version than that of its last request.
         if let Some((known, _)) = self.state.neighborhood.requests.get(&request.device)
             && request.hop_count == 0

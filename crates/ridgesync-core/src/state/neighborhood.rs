@@ -108,6 +108,12 @@ impl Neighborhood {
         }
     }
 
+    /// All of `boards` if they fit, and otherwise those in `directory`. A replica set can have any number of ids that no
+    /// board has, so the room goes to the boards that are known to exist.
+    pub fn restrict_boards(&self, boards: &BoardSet, directory: &BoardSet) -> BoardSet {
+        if self.has_room_for(boards) { boards.clone() } else { boards.intersection(directory) }
+    }
+
     /// Whether `boards` take at most half of the free room, so that large sets leave some for those of usual tablets.
     fn has_room_for(&self, boards: &BoardSet) -> bool {
         let requested = self.requests.values().map(|(request, _)| &request.boards);
@@ -157,7 +163,8 @@ impl Neighborhood {
     /// Whether `insert_request` would keep `request`.
     pub fn accepts_request(&self, request: &JoinRequest) -> bool {
         let is_news = match self.requests.get(&request.device) {
-            Some((known, _)) => request.version > known.version,
+            // The known request can be a result of `restrict_boards`.
+            Some((known, _)) => (request.version, request.boards.len()) > (known.version, known.boards.len()),
             None => {
                 let has_room = self.requests.len() < MAX_REQUEST_COUNT
                     || self.requests.values().any(|(known, _)| rank_request(known) > rank_request(request));
