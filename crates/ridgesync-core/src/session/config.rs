@@ -20,6 +20,8 @@ pub struct SessionConfig {
     pub names: bool,
     /// Whether it asks instead for the names of the boards that it knows, which may have been renamed.
     pub requests_known_names: bool,
+    /// Whether it also asks for the renames of the boards that it knows and does not show. See [`Session::take_peer_renames`](super::Session::take_peer_renames).
+    pub requests_renames: bool,
     /// Whether the operator has declared the link metered, which makes it an uplink at any rate.
     pub is_metered: bool,
     /// If false, the host ends the session once it is complete, so it starts no round after that.
@@ -42,6 +44,7 @@ impl SessionConfig {
             is_courier: false,
             names: false,
             requests_known_names: false,
+            requests_renames: false,
             is_metered: false,
             is_live: true,
             has_common_codec: true,

@@ -105,6 +105,12 @@ impl Session {
         self
     }
 
+    /// The names that [`SessionConfig::requests_renames`] has brought since the last call, without those that precede a
+    /// rename that this device knows. The replica does not store them.
+    pub fn take_peer_renames(&mut self) -> Vec<(crate::BoardId, String)> {
+        std::mem::take(&mut self.components.channel.peer_renames)
+    }
+
     /// Stops or resumes asking for relay data, for example at a quota.
     pub fn set_relay(&mut self, relay: bool) {
         self.components.peer.news_count += u64::from(relay && !self.config.relay);

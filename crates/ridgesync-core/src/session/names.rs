@@ -1,9 +1,9 @@
-//! The response to `Names`.
+//! The responses to `Names` and `Renames`.
 
 use super::wire::{Response, deserialize};
 use crate::serialization::serialize;
 use crate::state::State;
-use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
+use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH, Stamp};
 
 const NAMES_PER_FRAME: usize = 512;
 
@@ -23,4 +23,15 @@ pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, Decod
         .map_err(|_| error.clone())?;
     let names: Vec<(BoardId, String)> = deserialize(&bytes)?;
     if names.iter().all(|(_, name)| name.len() <= MAX_BOARD_NAME_LENGTH) { Ok(names) } else { Err(error) }
+}
+
+/// The whole response with the renames of `boards`.
+pub(super) fn encode_renames(state: &State, boards: &BoardSet) -> Vec<Response> {
+    let labels = state.labels.iter();
+    let renames: Vec<_> = labels
+        .filter(|(board, label)| label.name_stamp != Stamp::default() && boards.contains(**board))
+        .filter_map(|(board, label)| Some((*board, label.name_stamp, state.names.get(board)?.to_string())))
+        .collect();
+    let frames = renames.chunks(NAMES_PER_FRAME).map(|renames| Response::Renames(renames.to_vec()));
+    frames.chain([Response::End { has_more: false }]).collect()
 }

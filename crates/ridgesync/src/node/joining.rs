@@ -61,12 +61,14 @@ impl JoinSessions<'_> {
         let cancellation = node.0.network.shutdown.child_token();
         let is_name = |&(board, reference): &(&BoardId, &String)| reference.parse().ok() != Some(*board);
         let named_boards = Vec::from_iter(boards.iter().zip(references).filter(is_name));
+        let renames = SharedBoardNames { has_only_renames: true, ..Default::default() };
+        let needs_renames = knows_other_boards && !named_boards.is_empty() && !has_peer_names;
         let is_complete = self
             .run_session(
                 SyncOptions { names: self.options.names || !named_boards.is_empty(), ..self.options },
                 JoinStep {
                     boards: boards.clone(),
-                    board_names: None,
+                    board_names: needs_renames.then(|| renames.clone()),
                     cancellation: Some(cancellation.clone()),
                 },
             )
@@ -75,11 +77,17 @@ impl JoinSessions<'_> {
         if named_boards.is_empty() || has_peer_names {
             return Ok(());
         }
-        // The session has brought the present names of `boards`, and those of the boards that were unknown here.
+        // The session has brought the present names of `boards`, those of the boards that were unknown here, and the
+        // peer's renames of the others.
         let keys = BoardKeys::from_view(&node.view());
+        let renames = Vec::from_iter(
+            (renames.names.lock().iter())
+                .filter(|(board, _)| node.view().get_board(*board).is_err())
+                .map(|(board, name)| (*board, fold_name(name))),
+        );
         let is_doubtful = |&(board, reference): &(&BoardId, &String)| {
             let key = fold_name(reference);
-            keys.0.iter().any(|(other, other_key)| (other == board) != (*other_key == key))
+            keys.0.iter().chain(&renames).any(|(other, other_key)| (other == board) != (*other_key == key))
         };
         let doubtful_boards =
             Vec::from_iter(named_boards.into_iter().filter(is_doubtful).map(|(board, _)| *board));
@@ -146,7 +154,7 @@ impl JoinSessions<'_> {
         let is_complete = self.download_names(Some(names.clone())).await?;
         let view = self.node.view();
         let mut keys = BoardKeys::from_view(&view);
-        for (board, name) in names.lock().iter().filter(|(board, _)| view.get_board(*board).is_err()) {
+        for (board, name) in names.names.lock().iter().filter(|(board, _)| view.get_board(*board).is_err()) {
             if let Ok(index) = keys.0.binary_search_by_key(board, |(board, _)| *board) {
                 keys.0[index].1 = fold_name(name);
             }

@@ -52,7 +52,8 @@ impl Engine {
             relay,
             is_courier: courier || host.is_courier,
             names,
-            requests_known_names: peer_board_names.is_some(),
+            requests_known_names: peer_board_names.as_ref().is_some_and(|shared| !shared.has_only_renames),
+            requests_renames: peer_board_names.as_ref().is_some_and(|shared| shared.has_only_renames),
             is_metered: metered,
             is_live: live,
             has_common_codec: handle.has_common_codec,
@@ -151,9 +152,14 @@ impl Engine {
         {
             self.output.send_frame(frame);
         }
+        if let Some(received) = &self.peer_board_names {
+            received.names.lock().extend(session.take_peer_renames());
+        }
         for delivery in &mut deliveries {
-            if let (Delivery::Names(names), Some(received)) = (&*delivery, &self.peer_board_names) {
-                received.lock().extend_from_slice(names);
+            if let (Delivery::Names(names), Some(received)) = (&*delivery, &self.peer_board_names)
+                && self.config.requests_known_names
+            {
+                received.names.lock().extend_from_slice(names);
             }
             if let Delivery::Notices(notices) = delivery {
                 notices.retain(|notice| self.host.trust.is_authentic(notice));

@@ -37,7 +37,12 @@ pub(crate) struct SessionHandle {
 }
 
 /// The board names that a session has received.
-pub(crate) type SharedBoardNames = Arc<Mutex<Vec<(BoardId, String)>>>;
+#[derive(Clone, Default)]
+pub(crate) struct SharedBoardNames {
+    /// Whether the session asks only for the renames, in addition to its usual names.
+    pub has_only_renames: bool,
+    pub names: Arc<Mutex<Vec<(BoardId, String)>>>,
+}
 
 /// What changes during a session.
 #[derive(Clone, Default)]

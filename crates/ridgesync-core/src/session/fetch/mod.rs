@@ -25,7 +25,7 @@ use self::history_wait::HistoryWait;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
-use self::needs::{RELAY, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
+use self::needs::{RELAY, RENAMES, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
 use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
@@ -270,7 +270,11 @@ impl Fetch {
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
-        let is_allowed = |stream| index != RELAY || takes_relay_data || (stream == NAMES && takes_names);
+        let takes_renames = inputs.config.requests_renames && !self.has_finished[RELAY];
+        let is_allowed = |stream| match stream {
+            RENAMES => takes_renames,
+            _ => index != RELAY || takes_relay_data || (stream == NAMES && takes_names),
+        };
         // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.
         let ignores_urgent = self.has_finished[URGENT] && !self.has_finished[index];
         let mut requests = Vec::new();
@@ -366,7 +370,7 @@ impl Fetch {
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
-                NAMES | VERIFIED_SNAPSHOTS => false,
+                NAMES | RENAMES | VERIFIED_SNAPSHOTS => false,
                 stream if stream.is_urgent() => false,
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };

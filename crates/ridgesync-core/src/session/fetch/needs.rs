@@ -31,6 +31,8 @@ pub const NEIGHBORHOOD: Stream = Stream(18);
 /// The snapshots that other devices ask for.
 pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
 pub const NAMES: Stream = Stream(21);
+/// The renames that a join by name must know of.
+pub const RENAMES: Stream = Stream(22);
 /// The snapshots that replace this device's unverified boards. They follow all that any device waits for.
 pub const VERIFIED_SNAPSHOTS: Stream = Stream::VERIFIED_SNAPSHOTS;
 /// All other archived entries. Release 0.4.0 asks for them on stream 22.
@@ -44,7 +46,7 @@ pub const VERIFICATION: usize = 2;
 /// The streams of each round, in the order of their requests.
 pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
-    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
+    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED],
     &[VERIFIED_SNAPSHOTS],
 ];
 

@@ -1,5 +1,6 @@
 //! One open request, and the state of its response.
 
+use super::needs::RENAMES;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
@@ -190,6 +191,15 @@ impl OpenStream {
             }
             (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
                 receiver.receive_slots(&frame)?
+            }
+            (Response::Renames(renames), Request::Renames(_), _) => {
+                let later = renames
+                    .into_iter()
+                    .filter(|(board, stamp, _)| *stamp > inputs.state.get_label(*board).name_stamp);
+                channel.peer_renames.extend(later.map(|(board, _, name)| (board, name)));
+            }
+            (Response::Names(bytes), Request::Names(_), _) if stream == RENAMES => {
+                channel.peer_renames.extend(decode_names(&bytes)?)
             }
             (Response::Names(bytes), Request::Names(_), _) => {
                 channel.deliveries.push(Delivery::Names(decode_names(&bytes)?))

@@ -2,15 +2,16 @@
 
 use super::carried_snapshots::request_carried_snapshots;
 use super::needs::{
-    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, Situation, UNARCHIVED,
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, Situation,
+    UNARCHIVED,
 };
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
-use crate::session::wire::{Entries, Inventory, Request, Stream};
+use crate::session::wire::{Entries, Inventory, Request, Stream, features};
 use crate::state::State;
-use crate::{BoardSet, DotSet};
+use crate::{BoardSet, DotSet, Stamp};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
@@ -30,6 +31,7 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
                 || (round.count_requests(stream) < MAX_REQUEST_COUNT
                     && round.get_request(stream) != Some(request))
         }),
+        RENAMES if round.is_due(stream) => request_renames(situation),
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
             request_undelivered_entries(state, unarchived.difference(&state.relay_floor))
@@ -88,6 +90,18 @@ fn request_names(situation: &Situation<'_>, inventory: &Inventory) -> Option<Req
         None => (inventory.name_count as usize != state.directory.len() || situation.round.news_count == 0)
             .then_some(Request::Names(None)),
     }
+}
+
+fn request_renames(situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, peer, .. } = *situation;
+    let boards = state.directory.difference(&state.active.difference(&state.hidden));
+    if peer.has_feature(features::RENAMES) {
+        return Some(Request::Renames(boards.into()));
+    }
+    // Release 0.4.0 sends no stamps, so its names count only for the boards that it stores and that have no rename here.
+    let stored = if config.is_peer_archive { boards } else { boards.intersection(&peer.active) };
+    let boards = stored.iter().filter(|board| state.get_label(*board).name_stamp == Stamp::default());
+    Some(Request::Names(Some(BoardSet::from_iter(boards).into())))
 }
 
 fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {

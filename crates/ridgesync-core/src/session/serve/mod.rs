@@ -28,7 +28,7 @@ use super::config::SessionError;
 use super::frames::encode_bulk_entries;
 use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
-use super::names::encode_names;
+use super::names::{encode_names, encode_renames};
 use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream, features};
 use super::work::{PendingWork, Work};
 use crate::DotSet;
@@ -344,9 +344,9 @@ impl Reply {
         let state = inputs.state;
         // The peer can write on these boards once it has the response.
         match request {
-            Request::Snapshots(Snapshots { boards, .. }) | Request::Names(Some(boards)) => {
-                state.mark_shared(boards)
-            }
+            Request::Snapshots(Snapshots { boards, .. })
+            | Request::Names(Some(boards))
+            | Request::Renames(boards) => state.mark_shared(boards),
             Request::Names(None) => state.mark_shared(&state.directory),
             _ => {}
         }
@@ -413,6 +413,9 @@ impl Reply {
                     request.byte_limit,
                     inputs.config.is_peer_archive,
                 )));
+            }
+            Request::Renames(boards) => {
+                self.queue_responses(encode_renames(state, boards), SentCounts::default())
             }
             Request::Names(boards) => {
                 let known = peer.inventory.as_ref().and_then(|inventory| inventory.directory.as_ref());

@@ -19,6 +19,14 @@ pub(in crate::session) const DIRECTORY_PARTS: u64 = 1 << 5;
 /// The device stores `Message::RepairedCut`.
 pub(in crate::session) const REPAIRED_CUTS: u64 = 1 << 10;
 
+/// The device answers `Request::Renames`.
+pub(in crate::session) const RENAMES: u64 = 1 << 6;
+
 /// The extensions that this release understands.
-pub(in crate::session) const SUPPORTED: u64 =
-    VERIFIED_SNAPSHOTS | FOREIGN_WRITES | REPAIRED_CUTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;
+pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS
+    | FOREIGN_WRITES
+    | REPAIRED_CUTS
+    | NOTICE_SUMMARY
+    | COPY_ASSIGNMENTS
+    | DIRECTORY_PARTS
+    | RENAMES;

@@ -311,6 +311,8 @@ pub(super) enum Request {
     Entries(Entries),
     /// Asks for the names of these boards, or else of those outside the directory of the requester's inventory.
     Names(Option<SetRef<BoardSet>>),
+    /// Asks for the latest known rename of each of these boards that has one.
+    Renames(SetRef<BoardSet>),
 }
 
 /// Asks for the slices on `scope`, from the cut `from` to the largest cut that the peer covers.
@@ -413,6 +415,7 @@ pub(super) enum Response {
     },
     /// Like `Snapshots`, for those that no tablet or gateway of release 0.4.0 has had. An archive has no others.
     VerifiedSnapshots(SnapshotRun),
+    Renames(Vec<(BoardId, Stamp, String)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -565,6 +568,7 @@ impl Request {
                 visitor.visit_cut(&mut request.held_cut);
             }
             Self::Entries(request) => visitor.visit_dots(&mut request.dots),
+            Self::Renames(boards) => visitor.visit_boards(boards),
             Self::Names(boards) => boards.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
         }
     }

@@ -175,6 +175,8 @@ fn list_messages() -> Vec<Message> {
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
         Message::RepairedCut(refer(1)),
         Message::RelayPaused(true),
+        request(Request::Renames(refer(1))),
+        respond(Response::Renames(vec![(BoardId(7), Stamp(9), "A".to_owned())])),
     ]
 }
 
