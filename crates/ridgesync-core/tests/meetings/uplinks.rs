@@ -323,10 +323,8 @@ fn a_live_session_renews_the_boards_of_the_peers_neighbors() {
     assert_eq!(network.fleet.get_count(tablet, 'A'), Some(1));
 }
 
-/// An open bug: journal/bug-small-meetings-never-measure-uplink.md.
 #[test]
-#[should_panic(expected = "B of foreign history")]
-fn short_meetings_still_download_foreign_history_on_an_undeclared_uplink() {
+fn short_meetings_together_measure_an_undeclared_uplink() {
     let mut network = create_backlog('X', 0);
     let mut byte_count = 0;
     for meeting in 0..16 {
