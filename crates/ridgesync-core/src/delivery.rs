@@ -78,6 +78,8 @@ pub enum Delivery {
     BoardsCurrent,
     /// The boards that a device other than their creator has written on.
     ForeignWrites(crate::state::ForeignWrites),
+    /// The peer needs a later snapshot than a carried one that has this many archived entries.
+    SnapshotRejected(u64),
     /// An archive has shown exactly this cut.
     RepairedCut(DotSet),
     /// Board names.

@@ -82,6 +82,11 @@ impl<S: Store> Replica<S> {
                 added if added.dots.is_empty() || state.is_archive => Ok(()),
                 added => self.record(Event::ForeignWritesLearned(added)),
             },
+            Delivery::SnapshotRejected(entry_count) => {
+                self.state.snapshots.rejected_entry_count =
+                    state.snapshots.rejected_entry_count.max(Some(entry_count));
+                Ok(())
+            }
             Delivery::Expired(cut) => self.record(Event::ExpiryLearned(Cut::find_within(cut))),
             Delivery::Download(peer, download) => {
                 self.downloads.record_download(peer, download, now);

@@ -118,7 +118,7 @@ pub(super) fn record_peer_names(boards: &BoardSet, inputs: &Inputs<'_>, channel:
     channel.deliveries.extend((!shared.is_empty()).then_some(Delivery::PeerNames(shared)));
 }
 
-/// Learns the peer's boards from its request.
+/// Learns the peer's boards from its request, and which carried snapshots are too old for it.
 pub(super) fn observe_request(
     stream: Stream,
     request: &Request,
@@ -126,6 +126,10 @@ pub(super) fn observe_request(
     peer: &mut Peer,
     channel: &mut Channel,
 ) {
+    if let Request::Snapshots(request) = request {
+        let entry_count = inputs.state.find_rejected_entry_count(&request.held_boards, &request.held_cut);
+        channel.deliveries.extend(entry_count.map(Delivery::SnapshotRejected));
+    }
     let Request::CatchUp(CatchUp { scope, from, purpose, .. }) = request else { return };
     match purpose {
         Purpose::Active(active) => {

@@ -136,9 +136,14 @@ impl State {
             return BoardSet::default();
         }
         let requested = self.neighborhood.collect_awaited_boards();
-        let entry_counts: BTreeMap<u64, u64> =
-            self.snapshots.origins.iter().map(|(id, origin)| (*id, origin.cut.count_dots())).collect();
-        let active_entry_count = if self.is_stale_gateway() { self.visible.count_dots() } else { u64::MAX };
+        let entry_counts: BTreeMap<u64, u64> = self
+            .snapshots
+            .origins
+            .iter()
+            .map(|(id, origin)| (*id, self.count_archived_dots(&origin.cut)))
+            .collect();
+        let active_entry_count =
+            if self.is_stale_gateway() { self.count_archived_dots(&self.visible) } else { u64::MAX };
         let mut ranked: Vec<BoardId> = self.collect_cached_boards().iter().collect();
         ranked.sort_by_cached_key(|&board| {
             let staged = self.snapshots.staged.get(&board);
@@ -152,6 +157,11 @@ impl State {
         ranked.into_iter().take_while(is_excess).collect()
     }
 
+    /// How recent a state at `cut` is. Unarchived entries do not count, since a stale holder adds its own to an old cut.
+    pub fn count_archived_dots(&self, cut: &DotSet) -> u64 {
+        cut.intersection(&self.archived).count_dots()
+    }
+
     /// The memory of the cached `board`.
     fn count_cached_bytes(&self, board: BoardId) -> u64 {
         let pieces = self.snapshots.staged.get(&board).into_iter().flatten().map(|piece| &piece.slots);
@@ -159,8 +169,8 @@ impl State {
     }
 
     /// The bytes for snapshots of `boards` from a peer that shows `peer_visible`. Those that a device waits for displace
-    /// the boards that none waits for, and outdated snapshots and a stale gateway's boards unless the peer is as far
-    /// behind.
+    /// the boards that none waits for, and outdated or rejected snapshots and a stale gateway's boards unless the peer is
+    /// as far behind.
     pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet, peer_visible: &DotSet) -> u64 {
         let requested = self.neighborhood.collect_awaited_boards();
         let mut kept = self.collect_cached_boards().difference(boards);
@@ -168,6 +178,9 @@ impl State {
             kept = kept.intersection(&requested);
             if self.find_recent_cut().is_subset(peer_visible) {
                 kept = kept.difference(&self.find_outdated_snapshots(&kept));
+            }
+            if Some(self.count_archived_dots(peer_visible)) > self.snapshots.rejected_entry_count {
+                kept = kept.difference(&self.find_rejected_snapshots(&kept));
             }
             if self.is_stale_gateway() && self.stale_until.is_subset(peer_visible) {
                 kept = kept.difference(&self.active.difference(self.snapshots.get_staged_boards()));

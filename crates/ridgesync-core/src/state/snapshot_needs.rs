@@ -108,6 +108,27 @@ impl State {
         }))
     }
 
+    /// The new value of `rejected_entry_count`, if a peer asks for later snapshots of `held_boards` than at `held_cut`, and a
+    /// carried one is no later.
+    pub fn find_rejected_entry_count(&self, held_boards: &BoardSet, held_cut: &DotSet) -> Option<u64> {
+        let carried = held_boards.intersection(&self.collect_cached_boards());
+        let counts = self.snapshots.list_staged_cuts(&carried).map(|cut| self.count_archived_dots(cut));
+        let held_count = self.count_archived_dots(held_cut);
+        counts
+            .filter(|count| *count <= held_count && Some(*count) > self.snapshots.rejected_entry_count)
+            .max()
+    }
+
+    /// Those of `boards` whose complete staged snapshot is no later than a rejected one. A stale tablet needs all its
+    /// boards at about one cut, so they are replaced together.
+    pub fn find_rejected_snapshots(&self, boards: &BoardSet) -> BoardSet {
+        let Some(entry_count) = self.snapshots.rejected_entry_count else { return BoardSet::default() };
+        let groups = self.snapshots.group_by_cut(boards);
+        BoardSet::union_all(
+            groups.filter(|(cut, _)| self.count_archived_dots(cut) <= entry_count).map(|(_, boards)| boards),
+        )
+    }
+
     /// Those of `boards` whose complete staged snapshot is of more use than one at `cut`: it has more archived entries,
     /// and no other that the log lacks. A stale holder's snapshot adds that holder's own entries to any other. A tablet
     /// that joins a board can show an older snapshot sooner.
@@ -119,7 +140,23 @@ impl State {
                 && staged.difference(&self.archived).is_subset(&self.whole)
         };
         let groups = self.snapshots.group_by_cut(&boards).filter(|(staged, _)| is_newer(staged));
-        BoardSet::union_all(groups.map(|(_, boards)| boards)).union(&self.find_unexpired_parts(&boards, cut))
+        BoardSet::union_all(groups.map(|(_, boards)| boards))
+            .union(&self.find_unexpired_parts(&boards, cut))
+            .union(&self.find_later_carried_parts(&boards, cut))
+    }
+
+    /// Those of `boards` whose incomplete snapshot is for other devices, and has archived entries outside `cut` that the log
+    /// does not cover. No device could bring a piece at `cut` up to the others.
+    fn find_later_carried_parts(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        let snapshots = &self.snapshots;
+        let partial =
+            boards.intersection(snapshots.get_staged_boards()).difference(snapshots.get_complete_boards());
+        let has_gap = |board: &BoardId| {
+            let archived = snapshots.get_cut(&snapshots.staged[board][0]).intersection(&self.archived);
+            let dots = archived.difference(cut).difference(&self.whole);
+            !self.coverage.find_uncovered_boards(&BoardSet::from_iter([*board]), &dots).is_empty()
+        };
+        partial.intersection(&self.collect_cached_boards()).iter().filter(has_gap).collect()
     }
 
     /// Those of `boards` whose incomplete snapshot is within the archives' history, if `cut` is not. A piece at `cut` would

@@ -84,6 +84,9 @@ pub(crate) struct Snapshots {
     /// The joining boards whose last piece in this run had [`StagingOptions::is_from_holder`].
     #[serde(skip)]
     pub holder_boards: BoardSet,
+    /// The most archived entries of a carried snapshot in place of which a peer has asked for a later one, in this run.
+    #[serde(skip)]
+    pub rejected_entry_count: Option<u64>,
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
     index: Arc<OnceLock<StagedIndex>>,

@@ -181,8 +181,32 @@ fn a_stale_tablet_replaces_more_boards_than_fit_in_any_relay() {
 }
 
 #[test]
-fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
-    for (day_count, expected_count) in [(0, None), (5, Some(0))] {
+fn the_snapshots_of_a_stale_crew_mate_keep_no_later_ones_out_of_a_relay() {
+    for (replica_sets, boards) in
+        CHAINS.into_iter().flat_map(|chain| ["A", "AB", "ABCDEFGH"].map(|boards| (chain, boards)))
+    {
+        for own_entry_count in [0, 1, 50] {
+            let (mut fleet, relays) = create_large_boards(replica_sets);
+            for tablet in CREW {
+                fleet.change_replica_set(tablet, boards, if boards == "A" { "B" } else { "" });
+                fleet.run_meeting(tablet, ARCHIVE, false);
+                (0..own_entry_count).for_each(|_| _ = fleet.add(tablet, "A"));
+            }
+            fleet.add(DISPATCHER, "ABCDEFGH");
+            fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+            fleet.compact(ARCHIVE);
+            let count = count_round_trips(&mut fleet, &relays, (&CREW, boards));
+            assert!(
+                count.is_some(),
+                "relays {replica_sets:?}, boards {boards}, own_entry_count {own_entry_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_stale_tablet_gives_a_relay_its_snapshot_for_a_joiner() {
+    for day_count in [0, 5] {
         let mut fleet = Fleet::new(&["*", "ABZ", "AB"]);
         let (relay, joiner) = (fleet.add_device("Z"), fleet.add_device("A"));
         fleet.add(DISPATCHER, "AB");
@@ -198,7 +222,7 @@ fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
         for peer in [joiner, CREW[0], joiner] {
             fleet.run_meeting(relay, peer, true);
         }
-        assert_eq!(fleet.get_count(joiner, 'A'), expected_count, "after {day_count} days");
+        assert_eq!(fleet.get_count(joiner, 'A'), Some(0), "after {day_count} days");
     }
 }
 

@@ -30,6 +30,7 @@ mod season;
 mod seeds;
 mod short_windows;
 mod snapshots;
+mod stale_crews;
 mod store_failures;
 mod uplinks;
 mod uploads;

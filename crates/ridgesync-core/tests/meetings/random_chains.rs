@@ -171,10 +171,8 @@ fn round_trips_alone_deliver_everything_after_random_faults() {
     run_seeds(check_seed);
 }
 
-/// An expected failure (journal/bug-small-relays-delay-delivery.md).
 #[test]
-#[should_panic(expected = "lag with write_count")]
-fn small_relays_still_delay_a_delivery() {
+fn a_large_relay_replaces_the_snapshots_that_a_small_one_rejects() {
     check_seed(30_495);
 }
 

@@ -65,14 +65,11 @@ impl SnapshotSource {
         };
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
-        let serves_active = is_urgent || !state.expects_snapshots();
         let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, is_verified) = if (serves_active && state.active.contains(board))
-                || (state.is_archive && is_held)
-            {
+            let (mut pieces, is_verified) = if state.active.contains(board) || (state.is_archive && is_held) {
                 // Until it has new snapshots, a tablet may show the effects of written-off entries.
                 let piece = (!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id));
                 (Vec::from_iter(piece), !state.added.unverified.active.contains(board))
@@ -100,7 +97,12 @@ impl SnapshotSource {
         let mut entry_counts = BTreeMap::new();
         boards.sort_by_cached_key(|(_, pieces, _)| {
             let id = pieces[0].origin_id;
-            (Reverse(*entry_counts.entry(id).or_insert_with(|| origins[&id].cut.count_dots())), id)
+            (
+                Reverse(
+                    *entry_counts.entry(id).or_insert_with(|| state.count_archived_dots(&origins[&id].cut)),
+                ),
+                id,
+            )
         });
         let (board_count, mut free_bytes) = (boards.len(), request.byte_limit);
         boards.retain(|(_, pieces, _)| {
