@@ -1,5 +1,5 @@
 """Expected: a name that two of the peer's boards have is `invalid_request` and joins nothing (A19).
-0.4.0 and 0.5.0: a tablet that knows one of two open boards only by its earlier name joins the other.
+0.4.0: a tablet that knows one of two open boards only by its earlier name joins the other.
 """
 
 from support.api import update_board

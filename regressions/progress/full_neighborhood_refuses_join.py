@@ -1,5 +1,5 @@
 """Expected: a join completes through a relay, whatever replica sets other tablets have been allowed (A4, B2, R10).
-Open: a relay that knows one replica set of the largest size has no room for the request of a second.
+Without the fix: a relay that knows one replica set of the largest size has no room for the request of a second.
 """
 
 from support.api import get_board_info

@@ -34,3 +34,21 @@ fn a_board_is_unshared_until_a_peer_has_its_name() {
         assert_eq!([creator, archive].map(|device| fleet.get_status(device).unshared_board_count), [0; 2]);
     }
 }
+
+#[test]
+fn a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_knows() {
+    let (archive, relay) = (0, 2);
+    let mut fleet = Fleet::new(&["*", "A", "Z"]);
+    let mut joiner = 0;
+    for (creator, replica_set) in [(100, ""), (101, ""), (102, "A")] {
+        joiner = fleet.add_device(replica_set);
+        let boards = Vec::from_iter((1..250_000).map(|index| BoardId::new(DeviceId(creator), index)));
+        fleet.replicas[joiner].change_replica_set(&boards, &[]).unwrap();
+        fleet.flush(joiner);
+        fleet.run_meeting(joiner, relay, true);
+    }
+    for peer in [archive, joiner] {
+        fleet.run_meeting(relay, peer, true);
+    }
+    assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
+}
