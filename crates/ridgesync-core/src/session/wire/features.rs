@@ -22,6 +22,9 @@ pub(in crate::session) const REPAIRED_CUTS: u64 = 1 << 10;
 /// The device answers `Request::Renames`.
 pub(in crate::session) const RENAMES: u64 = 1 << 6;
 
+/// The device answers `Request::ArchiveHeads`.
+pub(in crate::session) const ARCHIVE_HEADS: u64 = 1 << 7;
+
 /// The extensions that this release understands.
 pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS
     | FOREIGN_WRITES
@@ -29,4 +32,5 @@ pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS
     | NOTICE_SUMMARY
     | COPY_ASSIGNMENTS
     | DIRECTORY_PARTS
-    | RENAMES;
+    | RENAMES
+    | ARCHIVE_HEADS;
