@@ -1,4 +1,4 @@
-# Open: a relay that knows 250,000 boards of other tablets can refuse a join request
+# A relay that knew 250,000 boards of other tablets could refuse a join request
 
 **Found by** the model that fixed K64, as the rest of that bug.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A neighborhood has at most 750,000 boards, and one addition may take half of the free room. Usual requests therefore still fit.
 
-**Why it stays.** No change was built. A peer of release 0.4.0 refuses a set above 1,048,576 boards, which broke every meeting of such a relay. A higher share would only move the limit to the third tablet, and let it keep out the usual ones.
+**Fix.** Of a set that does not fit, a relay takes the boards whose names it has. The rest are ids that no board has, or that the relay has not heard of yet.
+A request with the same version and more boards replaces that part. The limit stays, since release 0.4.0 refuses a set above 1,048,576 boards.
 
-The join ends at an archive or a holder, or when the other request closes or expires.
+**Test.** `full_neighborhood_refuses_join`, and `a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_knows`.
 
-**Test.** `full_neighborhood_refuses_join`, an expected failure.
+**Cost.** Such a join takes one more round trip if the relay must first learn the name.

@@ -1,4 +1,4 @@
-# Small meetings never measure an undeclared uplink
+# Small meetings never measured an undeclared uplink
 
 **Found by** an independent model tester of the core.
 
@@ -6,8 +6,11 @@
 
 **Cause.** A measurement needs 1.5 s of data within one session, and the history is left out only after one.
 
-**Fix.** Open, and no code was tried. Adding up the samples of several sessions would mix different links to one peer. A shorter measurement would take a busy Wi-Fi peer for an uplink, which then carries less. Declaring the link metered avoids it, and one meeting with more history ends it.
+**Fix.** Between a tablet and an archive, the sender adds up the samples of consecutive slow sessions. To keep out other links and disk syncs, a session counts only with a handshake above 30 ms and 200 ms of data,
+which is about 7 kB at 20 kB/s. A fast session, one with less than half the round trip, or a restart of the sender starts the sum again.
 
-**Test.** `short_meetings_still_download_foreign_history_on_an_undeclared_uplink` in `tests/meetings/uplinks.rs`, which is expected to panic.
+Meetings with less data are still not measured: one late acknowledgement is the same on a slow link and on Wi-Fi with a slow disk, and the second must carry the history.
 
-**Cost.** None.
+**Test.** `short_meetings_together_measure_an_undeclared_uplink` and `only_consecutive_slow_sessions_add_up_to_an_uplink`.
+
+**Cost.** A few words of memory for each peer.

@@ -1,4 +1,4 @@
-# Open: behind a relay with room for one board, a delivery can take more than 40 round trips
+# Behind a relay with room for one board, a delivery could take more than 40 round trips
 
 **Found by** the test `round_trips_alone_deliver_everything_after_random_faults`, on new seeds.
 
@@ -8,6 +8,11 @@ The last was a [stall at a stale gateway](bug-stale-gateway-keeps-out-later-snap
 **Cause.** In seed 30495, a large relay at the archive holds the snapshots and all history after them, so it sees no reason to replace them. The small relay behind it has room for neither that history nor a second board.
 The large one replaces the snapshots when they are two retention checkpoints old, after about 35 hours of hourly round trips. The small one then brings one board per round trip.
 
-**Fix.** None. A request names only boards, so the large relay cannot tell that its snapshots are of no use further on. To replace them in every meeting would repeat up to 32 MiB on its uplink for each open join.
+**Fix.** The small relay's request for a later snapshot tells the large one that its own is of no use. That one then counts all carried snapshots up to that age as *rejected*. It asks for their replacements
+after the missing ones, and they give way to those of a later peer. To reject only the requested board still failed the seed once stale holders served relays.
 
-**Test.** `small_relays_still_delay_a_delivery` in tests/meetings/random_chains.rs, which is expected to panic.
+In 200 seeds from 30000, the slowest delivery took 12 round trips instead of 38. The 1,000 seeds pass.
+
+**Test.** `a_large_relay_replaces_the_snapshots_that_a_small_one_rejects` in tests/meetings/random_chains.rs.
+
+**Cost.** Each rejection can repeat the carried snapshots, up to 32 MiB, on an uplink. Not measured.

@@ -1,0 +1,13 @@
+# A relay never replaced a snapshot with pieces from both sides of a gap
+
+**Found by** a model developer, with the new random test `meetings/stale_crews.rs`.
+
+**How it showed.** In 5 of 3,000 seeds a stale crew or a joiner behind relays was not served after 60 round trips. Seed 104 was traced.
+
+**Cause.** A tablet completed a relay's partial snapshot at another cut, and nobody had the history between the two. The relay asked for a later snapshot than the union of the pieces' cuts, which no device had.
+
+**Fix.** That request names the intersection of the cuts. A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
+
+**Test.** `stale_crews_become_current_through_short_windows`, whose 3,000 first seeds pass.
+
+**Cost.** A request for snapshots at several cuts can bring the latest of them again. Not measured.
