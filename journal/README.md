@@ -260,7 +260,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
-| [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open: a crew mate cannot bring a tablet up to date without carrying its other boards |
+| [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open in part: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
 | [cut-snapshot-blocks-join-from-log](bug-cut-snapshot-blocks-join-from-log.md) | A partial snapshot kept a tablet from joining a board from its log |
 | [damage-on-full-disk-shows-older-state](bug-damage-on-full-disk-shows-older-state.md) | Open: a tablet that is damaged after a full disk can show an older state |
@@ -290,7 +290,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [finite-stream-truncated](bug-finite-stream-truncated.md) | A shutdown ended a finite change stream as if it were complete |
 | [full-disk-drops-custody-after-rebuild](bug-full-disk-drops-custody-after-rebuild.md) | After a rebuild, a full disk deleted the last copy of an entry in custody |
 | [full-disk-never-trims-mirror](bug-full-disk-never-trims-mirror.md) | A tablet whose own writes had filled its disk refused writes for good, also after uploading them |
-| [full-neighborhood-refuses-join](bug-full-neighborhood-refuses-join.md) | Open: a relay that knows 250,000 boards of other tablets can refuse a join request |
+| [full-neighborhood-refuses-join](bug-full-neighborhood-refuses-join.md) | A relay that knew 250,000 boards of other tablets could refuse a join request |
 | [full-tablet-cannot-upload](bug-full-tablet-cannot-upload.md) | The saved edits of a tablet with a full disk did not leave it |
 | [full-tablet-serves-revoked-device](bug-full-tablet-serves-revoked-device.md) | A tablet without free space kept serving a revoked device |
 | [full-tablet-with-new-board-hangs-meeting](bug-full-tablet-with-new-board-hangs-meeting.md) | A meeting with a full tablet hung if the peer asked for its new board |
@@ -419,11 +419,12 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Two simulations without direct meetings ended with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
 | [small-leader-blocks-relay-data](bug-small-leader-blocks-relay-data.md) | A leader with a small relay budget kept its crew mates from relaying |
-| [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measure an undeclared uplink |
-| [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Open: behind a relay with room for one board, a delivery can take more than 40 round trips |
+| [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measured an undeclared uplink |
+| [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Behind a relay with room for one board, a delivery could take more than 40 round trips |
 | [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
-| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet cannot join an equally stale holder's board through a fresh relay |
+| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
+| [mixed-snapshot-is-never-replaced](bug-mixed-snapshot-is-never-replaced.md) | A relay never replaced a snapshot with pieces from both sides of a gap |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
