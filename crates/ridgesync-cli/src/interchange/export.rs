@@ -13,7 +13,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::csv::write_csv;
-use super::import_file::CLOSED_SUFFIX;
+use super::import_file::{CLOSED_SUFFIX, OVERSIZED_SUFFIX};
 use super::jsonl::write_jsonl;
 use super::{Format, Row};
 use crate::directory::Directory;
@@ -119,7 +119,7 @@ impl Snapshot<'_> {
         }
     }
 
-    /// A board's id is included only if the board is closed, or its name does not suffice.
+    /// A board's id is included only if the board is closed, has an oversized item, or its name does not suffice.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
         items.extend(
@@ -129,13 +129,20 @@ impl Snapshot<'_> {
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
         let suffix = if closed { CLOSED_SUFFIX } else { "" };
-        let board_id = (closed || !is_name_unique || items.is_empty()).then(|| format!("{id}{suffix}"));
+        let needs_id =
+            closed || !is_name_unique || items.is_empty() || items.values().any(Item::is_oversized);
+        let board_id = needs_id.then(|| format!("{id}{suffix}"));
         let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
         if items.is_empty() {
             return Ok(vec![create_row()]);
         }
-        let convert_item =
-            |(id, Item { fields, counters, .. })| Row { item: Some(id), fields, counters, ..create_row() };
+        let convert_item = |(id, item): (String, Item)| {
+            let mut row = create_row();
+            if item.is_oversized() {
+                row.board_id = row.board_id.map(|board_id| board_id + OVERSIZED_SUFFIX);
+            }
+            Row { item: Some(id), fields: item.fields, counters: item.counters, ..row }
+        };
         Ok(items.into_iter().map(convert_item).collect())
     }
 }

@@ -104,6 +104,7 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     }
     let may_overwrite = missing_count > 0 && !client.supports_imports()?;
     check_targets(&file.boards, &targets, &directory, may_overwrite).with_context(describe_failure)?;
+    check_oversized_items(&file.boards, client).with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
@@ -181,6 +182,18 @@ fn check_targets(
     Ok(())
 }
 
+/// Fails if one of `boards` has an oversized item, and the node would refuse it.
+fn check_oversized_items(boards: &[FileBoard], client: &Client) -> Result<()> {
+    let mut items = boards.iter().flat_map(|board| &board.items);
+    if let Some(FileItem { line, id, .. }) = items.find(|item| item.is_oversized) {
+        ensure!(
+            client.supports_imports()?,
+            "line {line}: item {id:?} exceeds the limits of this node's release 0.4. Upgrade the node, and import again"
+        );
+    }
+    Ok(())
+}
+
 /// Warns about each new board whose name differs only in accents from a known or an earlier one.
 /// A board with a `board_id` is distinct on purpose.
 fn warn_about_similar_boards(file: &mut ImportFile, targets: &[Option<BoardId>], directory: &Directory) {
@@ -217,7 +230,8 @@ fn write_boards(
             let id =
                 target.map_or_else(|| create_board(board, &mut request_counts, directory, client), Ok)?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
-                client.commit_import(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>())?;
+                let creates = Vec::from_iter(items.iter().map(|item| item.to_operation(id)));
+                client.commit_import(&creates, items.iter().any(|item| item.is_oversized))?;
                 progress.inc(items.len() as u64);
                 Ok(())
             })?;

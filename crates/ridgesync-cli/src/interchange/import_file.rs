@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
-use ridgesync::core::items::{BoardMap, BoardState, Operation, build_slices};
+use ridgesync::core::items::limits::SizeLimits;
+use ridgesync::core::items::{BoardMap, BoardState, Item, Operation};
 use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH, Stamp};
+use ridgesync::http::{MAX_REQUEST_LENGTH, MAX_REQUEST_VALUE_COUNT};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::csv::{CsvOptions, read_csv};
@@ -15,6 +17,9 @@ use crate::output::shorten_value;
 
 /// Follows the `board_id` of a closed board. A column of its own could have the name of a field.
 pub(super) const CLOSED_SUFFIX: &str = ":closed";
+
+/// Ends the `board_id` of an item that concurrent writes took above a limit. Any other row must be within the limits.
+pub(super) const OVERSIZED_SUFFIX: &str = ":oversized";
 
 /// The valid contents of a file, grouped by board.
 #[derive(Default)]
@@ -46,6 +51,8 @@ pub struct FileItem {
     pub line: usize,
     pub id: Box<str>,
     pub is_task: bool,
+    /// Whether it exceeds a limit on one item, which [`OVERSIZED_SUFFIX`] allows.
+    pub is_oversized: bool,
     /// What the item adds to the encoded length of a transaction.
     pub slice_length: usize,
     /// The fields and counters. JSON takes a fifth of the memory of two maps.
@@ -100,9 +107,11 @@ impl ImportFile {
 impl RowSink for ImportFile {
     fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
         let Row { board, board_id, item, fields, counters } = row;
-        let closed_id = board_id.as_deref().and_then(|text| text.strip_suffix(CLOSED_SUFFIX));
+        let oversized_id = board_id.as_deref().and_then(|text| text.strip_suffix(OVERSIZED_SUFFIX));
+        let id_text = oversized_id.or(board_id.as_deref());
+        let closed_id = id_text.and_then(|text| text.strip_suffix(CLOSED_SUFFIX));
         let is_closed = closed_id.is_some();
-        let id = closed_id.or(board_id.as_deref()).map(str::parse).transpose().context("board_id")?;
+        let id = closed_id.or(id_text).map(str::parse).transpose().context("board_id")?;
         let name = board.or_else(|| self.default_board.clone().filter(|_| id.is_none()));
         let name_length = name.as_ref().map_or(0, String::len);
         ensure!(
@@ -116,13 +125,19 @@ impl RowSink for ImportFile {
                     "item {:?} has no board. Name its board in a column `board`, or pass --board NAME",
                     shorten_value(&item)
                 );
-                let json = serde_json::to_vec(&(&fields, &counters))?.as_slice().into();
+                let json: Box<[u8]> = serde_json::to_vec(&(&fields, &counters))?.as_slice().into();
                 let (id, is_task) = (Box::<str>::from(item.as_str()), counters.is_empty());
+                let values = Item { fields, counters, ..Item::default() };
+                let is_oversized = oversized_id.is_some() && values.is_oversized();
+                let Item { fields, counters, .. } = values;
+                let value_count = fields.len() + counters.len();
                 let create = Operation::Create { board: BoardId::default(), item, fields, counters };
-                let slices = build_slices(&self.validation_boards, &[create], Stamp(1))
+                let slices = SizeLimits::new(is_oversized)
+                    .build_slices(&self.validation_boards, &[create], Stamp(1))
                     .map_err(|error| anyhow!(error.to_string().replace("ops[0].", "")))?;
                 let slice_length = slices.iter().map(|(_, slice)| slice.len()).sum();
-                Some(FileItem { line, id, is_task, slice_length, json })
+                check_request_size(json.len(), value_count)?;
+                Some(FileItem { line, id, is_task, is_oversized, slice_length, json })
             }
             None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
             None => {
@@ -154,6 +169,17 @@ impl RowSink for ImportFile {
     fn warn(&mut self, message: &str, line: usize, text: &str) {
         self.warnings.add(message, line, text);
     }
+}
+
+/// Fails unless the fields and counters of an item take at most half of a request.
+fn check_request_size(json_length: usize, value_count: usize) -> Result<()> {
+    for (parameter, value, limit) in [
+        ("JSON length", json_length, MAX_REQUEST_LENGTH / 2),
+        ("value count", value_count, MAX_REQUEST_VALUE_COUNT / 2),
+    ] {
+        ensure!(value <= limit, "the item's {parameter} {value} exceeds the limit {limit}");
+    }
+    Ok(())
 }
 
 impl FileBoard {

@@ -10,8 +10,8 @@ use super::merge::find_or_insert;
 use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{
-    AbsentField, Address, Amount, Birth, Content, Effect, Field, ItemKind, Location, OperationError, Slot,
-    StampedField, ValueRef,
+    AbsentField, Address, Amount, Birth, Content, Effect, Field, Item, ItemKind, Location, OperationError,
+    Slot, StampedField, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -220,17 +220,32 @@ impl<'a> Draft<'a> {
     }
 
     fn measure_size(&self) -> Size {
-        let mut size = Size { counter_count: self.counters.len(), ..Size::default() };
-        for field in &self.content.fields {
-            size.field_count += usize::from(field.value != ValueRef::Null);
-            size.length += field.name.len()
-                + match field.value {
+        Size::new(self.content.fields.iter().map(|field| (field.name, field.value)), self.counters.len())
+    }
+}
+
+impl Size {
+    fn new<'a>(fields: impl Iterator<Item = (&'a [u8], ValueRef<'a>)>, counter_count: usize) -> Self {
+        let mut size = Self { counter_count, ..Self::default() };
+        for (name, value) in fields {
+            size.field_count += usize::from(value != ValueRef::Null);
+            size.length += name.len()
+                + match value {
                     ValueRef::Null => 0,
                     ValueRef::Text(text) => text.len(),
                     _ => 8,
                 };
         }
         size
+    }
+}
+
+impl Item {
+    /// Whether a create of this item would exceed a limit on one item.
+    pub fn is_oversized(&self) -> bool {
+        let fields = self.fields.iter().map(|(name, value)| (name.as_bytes(), value.as_ref()));
+        let Size { field_count, counter_count, length } = Size::new(fields, self.counters.len());
+        field_count > MAX_FIELD_COUNT || counter_count > MAX_COUNTER_COUNT || length > MAX_ITEM_LENGTH
     }
 }
 

@@ -19,3 +19,29 @@ pub const MAX_OPERATION_COUNT: usize = 10_000;
 pub const MAX_BOARD_COUNT: usize = 256;
 /// The largest sum of the slice lengths of one transaction.
 pub const MAX_TRANSACTION_LENGTH: usize = 1 << 20;
+/// The same under [`SizeLimits::Oversized`]. A repair has as many bytes of values.
+pub const MAX_OVERSIZED_TRANSACTION_LENGTH: usize = 4 << 20;
+
+/// The limits on the size of a transaction and of its items.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SizeLimits {
+    /// Every limit of this module.
+    Standard,
+    /// For the import of items that concurrent writes took above [`MAX_FIELD_COUNT`], [`MAX_COUNTER_COUNT`] or
+    /// [`MAX_ITEM_LENGTH`]. Those three do not apply.
+    Oversized,
+}
+
+impl SizeLimits {
+    /// `Oversized` if `allow_oversized`.
+    pub fn new(allow_oversized: bool) -> Self {
+        if allow_oversized { Self::Oversized } else { Self::Standard }
+    }
+
+    pub(crate) fn get_max_transaction_length(self) -> usize {
+        match self {
+            Self::Standard => MAX_TRANSACTION_LENGTH,
+            Self::Oversized => MAX_OVERSIZED_TRANSACTION_LENGTH,
+        }
+    }
+}

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
-use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
+use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLimits};
 use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::unjoined_copies::holds_other_item;
 use super::value::to_str;
@@ -46,6 +46,28 @@ pub fn build_slices_with_bounds(
     (stamp, wall_s): (Stamp, u64),
     get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
+    fold_operations(boards, operations, (stamp, wall_s), get_bound, SizeLimits::Standard)
+}
+
+impl SizeLimits {
+    /// Like [`build_slices`], under these limits.
+    pub fn build_slices(
+        self,
+        boards: &BoardMap,
+        operations: &[Operation],
+        stamp: Stamp,
+    ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
+        fold_operations(boards, operations, (stamp, stamp.seconds()), &|_| stamp, self)
+    }
+}
+
+fn fold_operations(
+    boards: &BoardMap,
+    operations: &[Operation],
+    (stamp, wall_s): (Stamp, u64),
+    get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
+    limits: SizeLimits,
+) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
         return Err(OperationError::InvalidRequest("ops is empty: expected at least 1 operation".into()));
     }
@@ -70,6 +92,9 @@ pub fn build_slices_with_bounds(
     let mut effects = Vec::with_capacity(transaction.items.len());
     let mut create_counts = BTreeMap::new();
     for item in &transaction.items {
+        if limits == SizeLimits::Standard {
+            item.draft.check_size()?;
+        }
         transaction.fold_item(item, &mut create_counts, &mut effects)?;
     }
     let mut effects: Vec<_> = effects.iter().collect();
@@ -78,7 +103,7 @@ pub fn build_slices_with_bounds(
         operation.write(slices.entry(*board).or_default());
     }
     let length = slices.values().map(Vec::len).sum();
-    check_limit(length, MAX_TRANSACTION_LENGTH, || "encoded transaction length".into())?;
+    check_limit(length, limits.get_max_transaction_length(), || "encoded transaction length".into())?;
     Ok(slices.into_iter().collect())
 }
 
@@ -239,7 +264,6 @@ impl<'a> Transaction<'a> {
         effects: &mut Vec<(BoardId, SliceOperation<'a>)>,
     ) -> Result<(), OperationError> {
         let draft = &item.draft;
-        draft.check_size()?;
         let time = self.choose_time(item);
         let stamp = time.map_or(self.stamp, |time| time.stamp);
         let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {

@@ -1,6 +1,7 @@
 //! Imports on a device that has not received the items yet.
 
 use ridgesync_core::items::Operation;
+use ridgesync_core::items::limits::SizeLimits;
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -57,4 +58,22 @@ fn an_import_changes_neither_the_id_nor_the_count_of_an_item_that_has_not_arrive
     fleet.flush(0);
     fleet.meet_all();
     assert_eq!([read_items(&fleet, 0), read_items(&fleet, 1)], [expected.clone(), expected]);
+}
+
+#[test]
+fn only_an_import_that_allows_it_creates_an_oversized_item() {
+    let mut fleet = Fleet::new(&["*", "X"]);
+    let board = fleet.boards[&'X'];
+    let build_creates = |field_count: usize| {
+        let fields = (0..field_count).map(|index| (index.to_string(), "x".repeat(250_000).into())).collect();
+        [Operation::Create { board, item: "task".into(), fields, counters: Default::default() }]
+    };
+    let (replica, now) = (&mut fleet.replicas[0], fleet.now);
+    replica.commit_import(&build_creates(3), now).unwrap_err();
+    replica.commit_import_with_limits(&build_creates(17), SizeLimits::Oversized, now).unwrap_err();
+    replica.commit_import_with_limits(&build_creates(5), SizeLimits::Oversized, now).unwrap();
+    fleet.flush(0);
+    fleet.meet_all();
+    let item = fleet.replicas[1].view().get_board(board).unwrap().get_item(board, "task").unwrap();
+    assert!(item.fields.len() == 5 && item.is_oversized());
 }

@@ -173,8 +173,9 @@ impl Client {
     }
 
     /// `POST /v1/transactions?is_import=true`. A node of release 0.4 commits ordinary creates.
-    pub fn commit_import(&self, creates: &[Operation]) -> Result<Dot> {
-        self.send_transaction("/v1/transactions?is_import=true", creates, &[], None)
+    pub fn commit_import(&self, creates: &[Operation], allow_oversized: bool) -> Result<Dot> {
+        let target = format!("/v1/transactions?is_import=true&allow_oversized={allow_oversized}");
+        self.send_transaction(&target, creates, &[], None)
     }
 
     /// Whether the node knows `is_import`, by its `GET /openapi.json`.

@@ -20,7 +20,7 @@ use crate::schemas;
 )]
 pub(super) async fn commit_transaction(
     State(node): State<Node>,
-    QueryString(TransactionQuery { if_match, is_import }): QueryString<TransactionQuery>,
+    QueryString(TransactionQuery { if_match, is_import, allow_oversized }): QueryString<TransactionQuery>,
     TransactionBody(request): TransactionBody,
 ) -> ApiResult<Json<TransactionResponse>> {
     if is_import {
@@ -28,7 +28,11 @@ pub(super) async fn commit_transaction(
             let message = "is_import is true: expected no if_match, preconditions or request_id";
             return Err(ApiError::new("invalid_request", message.to_owned()));
         }
-        return Ok(Json(TransactionResponse { id: node.commit_import(request.ops).await? }));
+        return Ok(Json(TransactionResponse { id: node.commit_import(request.ops, allow_oversized).await? }));
+    }
+    if allow_oversized {
+        let message = "allow_oversized is true: expected is_import=true";
+        return Err(ApiError::new("invalid_request", message.to_owned()));
     }
     let tags = if_match.split_terminator(',').map(str::to_owned).collect();
     Ok(Json(TransactionResponse {

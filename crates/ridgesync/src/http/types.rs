@@ -140,6 +140,8 @@ pub struct TransactionQuery {
     /// The operations are the creates of an import, which lose to every concurrent write of the same item. It excludes
     /// other operations, `if_match`, `preconditions` and `request_id`.
     pub is_import: bool,
+    /// With `is_import`, an item may exceed the limits on its size, as after concurrent writes, and the transaction may have 4 MiB.
+    pub allow_oversized: bool,
 }
 
 /// The transaction is synced to this device's disk.

@@ -250,10 +250,11 @@ impl Node {
     }
 
     /// Commits `creates` as an import. See [`ridgesync_core::Replica::commit_import`].
-    pub(crate) async fn commit_import(&self, creates: Vec<Operation>) -> Result<Dot> {
-        let write = self
-            .writer()
-            .write_once(None, move |context| context.replica.commit_import(&creates, context.now));
+    pub(crate) async fn commit_import(&self, creates: Vec<Operation>, allow_oversized: bool) -> Result<Dot> {
+        let limits = ridgesync_core::items::limits::SizeLimits::new(allow_oversized);
+        let write = self.writer().write_once(None, move |context| {
+            context.replica.commit_import_with_limits(&creates, limits, context.now)
+        });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
 
