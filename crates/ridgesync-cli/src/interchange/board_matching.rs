@@ -86,7 +86,7 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
         let target = match board.id {
             Some(id) => Some(id),
             None if directory.find_boards(&name).is_empty() => name.parse().ok(),
-            None => Some(directory.resolve_board(&name).with_context(|| format!("line {line}"))?),
+            None => Some(resolve_name(&name, directory).with_context(|| format!("line {line}"))?),
         };
         let target = target.filter(|&id| directory.get_board(id).is_some());
         let key = target.map_or_else(|| BoardKey::Unknown(board.id, fold_name(&name)), BoardKey::Existing);
@@ -107,6 +107,15 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
         first.item_ids_hash ^= board.item_ids_hash;
     }
     Ok(targets)
+}
+
+/// Of several boards with `name`, the only one that this device stores or joins.
+fn resolve_name(name: &str, directory: &Directory) -> Result<BoardId> {
+    directory.resolve_board(name).or_else(|error| {
+        let mut ids = directory.find_boards(name);
+        ids.retain(|&id| directory.get_state(id) != BoardStatus::Absent);
+        if let [id] = ids[..] { Ok(id) } else { Err(error) }
+    })
 }
 
 /// Pairs the foreign `boards` of one name with the existing `candidates` of that name. An earlier import may have
