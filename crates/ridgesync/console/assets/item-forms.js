@@ -1,6 +1,6 @@
 // Forms that create, edit and delete items.
 
-import { generateId, getJson, isStaleWrite, listFields, locateItem } from "./api.js";
+import { generateId, getJson, hasErrorCode, isStaleWrite, listFields, locateItem } from "./api.js";
 import { createIntegerField, createNameField, createPair, createValueEditor } from "./controls.js";
 import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createToolbar } from "./dom.js";
@@ -97,7 +97,9 @@ export function openEditForm(board, item) {
         [{ ...target, fields: seenFields }],
       );
     } catch (error) {
-      throw isStaleWrite(error) ? new Error(await reloadItem()) : error;
+      const isUnwritable = hasErrorCode(error, "board_closed", "board_not_replicated", "board_joining");
+      const current = isUnwritable ? await locateItem(board, item) : null;
+      throw isStaleWrite(error) || (current && current.board !== board) ? new Error(await reloadItem()) : error;
     }
   });
 }

@@ -34,6 +34,19 @@ test("Edit follows its own task, and never another item with its id", async (con
   assertClean();
 });
 
+test("Edit follows a task whose board has been closed or left", async (context) => {
+  const { device, tasks, crew, cache, page } = await openIncident(context);
+  await tapButton(findRow(page, "Ridge Road"), "Edit");
+  await device.commit({ op: "move", board: tasks, item: "line", to: cache });
+  await device.request("PATCH", `/v1/boards/${tasks}`, { closed: true });
+  await (await attemptForm(page, { status: "done" })).getByText("The task has moved to").waitFor();
+  await device.commit({ op: "move", board: cache, item: "line", to: crew });
+  await device.request("PATCH", "/v1/replica-set", { leave: [cache] });
+  await (await attemptForm(page)).getByText("The task has moved to Engine 12.").waitFor();
+  await submitForm(page);
+  assert.equal((await device.readItems(crew)).line.fields.status, "done");
+});
+
 test("Edit follows its task when an earlier item takes over the id", async (context) => {
   const { device, peer, tasks, crew, page } = await openIncident(context);
   await peer.syncWith(device, [tasks, crew]);
