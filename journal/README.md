@@ -256,6 +256,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [complete-meeting-leaves-steps-unapplied](bug-complete-meeting-leaves-steps-unapplied.md) | After a complete meeting with the archive, a tablet held back all that it had downloaded |
 | [conflict-lists-differ](bug-conflict-lists-differ.md) | Devices with the same transactions listed different lost moves |
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
+| [console-edit-stops-at-left-board](bug-console-edit-stops-at-left-board.md) | Edit did not follow a task from a board that was closed or left |
 | [console-saves-draw-after-not-saved](bug-console-saves-draw-after-not-saved.md) | The console said "Not saved", and then saved that draw |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
@@ -312,6 +313,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
 | [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
 | [import-pairs-left-board-with-namesake](bug-import-pairs-left-board-with-namesake.md) | A tablet refused a file with the namesake of a closed board that it had imported |
+| [import-refuses-name-of-active-board](bug-import-refuses-name-of-active-board.md) | An import refused the name of an active board that an unstored board also has |
 | [import-skips-deleted-moved-task](bug-import-skips-deleted-moved-task.md) | An import did not restore a deleted task that had moved |
 | [import-takes-id-of-existing-item](bug-import-takes-id-of-existing-item.md) | An imported row took the id of a task that had been moved to its board |
 | [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |

@@ -11,3 +11,10 @@
 **Test.** `import_before_sync_overwrites_edits`, `import_merges_alike_on_0_4`, `tests/meetings/imports.rs` and a mutant. `import_adds_field_to_unseen_item` is an expected failure.
 
 **Cost.** In one run, a join of 3,000 imported tasks received 22,575 bytes, against 22,392 on af3749c. After 1,000 edits and moves it was 9,989 against 9,068. The builds also differ in other fixes. A field that the existing item has never had is added. A row on the board to which an unseen task has moved is a second task, listed as `duplicate_id`.
+
+**The added field has no fix.** Device A creates the task with `status`. Device B imports a row with `status` and `crew`, at a clock reading an hour after A's. Then they meet.
+
+1. A's create came first. The item existed, so the import must not change it: it has no `crew`.
+2. The import came first, and B's clock is ahead. It created the item and saved `crew`. The fields of concurrent creates merge, and no promise depends on clocks: the item has `crew`.
+
+In both histories each device gets the same requests at the same clock readings, and no message passes between the two writes. So any implementation ends both in one state, which is wrong for one of them. Keeping the field loses nothing, whereas dropping it loses a saved value.

@@ -6,8 +6,8 @@
 
 **Cause.** An import is a local write, and the limits on an item apply to those.
 
-**Fix.** Open. Every local write that grows an item above 512 KiB must fail with `limit_exceeded`, so no sequence of writes on one device gives this item: splitting the create into a create and sets is refused at the set that crosses the limit. The two promises conflict, and the import keeps the one that loses nothing. Shorten a field of that item, on the board or in the file.
+**Fix.** The export ends the `board_id` of such a row with `:oversized`. The import sends it with `allow_oversized=true`, which lifts the three limits on one item and allows a transaction of 4 MiB. Every other row and write keeps the limits. No format changes: tablets of 0.4.0 received and joined a board with a create of 4 MB, one of 290,000 fields and one of 290,000 counters.
 
-**Test.** `export_of_oversized_item_is_refused`, which is expected to fail.
+**Test.** `export_of_oversized_item_is_refused`, `oversized_items_round_trip` and `tests/meetings/imports.rs`.
 
-**Cost.** None.
+**Cost.** One more parameter of the API. Each row of that board has a `board_id`. An item above 4 MiB, which takes at least eight concurrent writers, is still a bad row.
