@@ -5,7 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use super::{Replica, ReplicaConfig};
+use super::{Frontier, Replica, ReplicaConfig};
+use crate::causality::Walker;
 use crate::coverage::Coverage;
 use crate::items::slice_item_ids;
 use crate::state::{Event, RecoveryState, State, Volatile};
@@ -43,7 +44,11 @@ impl<S: Store> Replica<S> {
 
     /// Stages the boards of `copy`, if the recovery began with one, and shows all that the log allows.
     pub fn finish_recovery(&mut self, copy: Option<&RecoveryState>, now: Time) -> Result<(), StoreError> {
-        let Some(copy) = copy else { return self.run_staged(Self::finish_removal) };
+        let Some(copy) = copy else {
+            return self.run_staged(|replica| {
+                replica.exclude_lost_relay_data().and_then(|_| replica.finish_removal())
+            });
+        };
         self.run_staged(|replica| replica.restore_created_boards(copy))?;
         while self.advance(now)? {}
         self.run_staged(|replica| {
@@ -109,6 +114,26 @@ impl<S: Store> Replica<S> {
         self.record(Event::TransactionsRecovered(transactions))
     }
 
+    /// On a device without active boards, lowers the visible cut below the unarchived entries that the log has lost, unless its
+    /// next commit must follow one. Returns whether it has, which the caller must save with [`Replica::finish_removal`].
+    fn exclude_lost_relay_data(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        if !state.active.is_empty() || state.is_gateway() || state.is_archive {
+            return Ok(false);
+        }
+        let (archived, stored) =
+            (state.visible.meet(&state.archived), state.visible.intersection(&state.whole));
+        let cut = Walker::default().walk(&self.store, &archived, &stored, u64::MAX)?;
+        if cut == state.visible || !state.dependencies.is_subset(&cut) {
+            return Ok(false);
+        }
+        // This keeps the lost entries out of `cut_before_lowering`, which an empty snapshot must reach.
+        self.state.visible = cut.clone();
+        self.record(Event::VisibleCutLowered(cut))?;
+        self.frontier = Frontier::default();
+        Ok(true)
+    }
+
     /// Commits an empty entry that depends on the unarchived entries which this tablet shows and its log has lost, unless a
     /// stored entry does. It tells an archive that they are missing. They block every join and rebase here until they return or
     /// are written off.
@@ -127,6 +152,9 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.drop_gateway_boards()?;
+        if self.exclude_lost_relay_data()? {
+            return self.finish_removal();
+        }
         self.state.dependencies = self.state.dependencies.union(&DotSet::from_prefixes(lost.last_dots()));
         let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
         self.append_entry(stamp, None, &[]).map(drop)
