@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use utoipa::ToSchema;
 
 use crate::files::{create_private_directory, replace_file};
+use crate::identity::has_bad_sector;
 
 /// The days that are kept.
 pub const MAX_LINK_DAY_COUNT: u64 = 400;
@@ -151,8 +152,12 @@ impl LinkLog {
     }
 
     fn read_day(&self, index: u64) -> io::Result<Vec<LinkUsage>> {
-        match fs::read(self.directory.join(index.to_string())) {
+        let path = self.directory.join(index.to_string());
+        match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            Err(_) if self.directory.parent().is_some_and(|parent| has_bad_sector(&path, parent)) => {
+                Ok(Vec::new())
+            }
             content => Ok(serde_json::from_slice(&content?).unwrap_or_default()),
         }
     }

@@ -29,7 +29,7 @@ pub fn read_api_token(data_directory: &Path) -> Result<String> {
 /// Like [`read_api_token`], but replaces a token that is missing, or that no client could send.
 pub(crate) fn read_or_replace_api_token(data_directory: &Path) -> Result<String> {
     let path = data_directory.join(TOKEN_FILE_NAME);
-    if has_bad_sector(&path, &data_directory.join(IDENTITY_FILE_NAME)) {
+    if has_bad_sector(&path, data_directory) {
         fs::remove_file(&path).map_err(Error::for_path("remove", &path))?;
     }
     let token = String::from_utf8(read_intact_content(&path)?).unwrap_or_default().trim().to_owned();
@@ -47,9 +47,10 @@ pub(crate) fn read_or_replace_api_token(data_directory: &Path) -> Result<String>
     Ok(token)
 }
 
-/// Whether each of three reads of `path` fails with `EIO`, while `control_path` stays readable.
-fn has_bad_sector(path: &Path, control_path: &Path) -> bool {
+/// Whether each of three reads of `path` fails with `EIO`, while the identity in `data_directory` stays readable.
+pub(crate) fn has_bad_sector(path: &Path, data_directory: &Path) -> bool {
     const EIO: i32 = 5;
+    let control_path = &data_directory.join(IDENTITY_FILE_NAME);
     let is_io_error = |error: std::io::Error| cfg!(unix) && error.raw_os_error() == Some(EIO);
     (0..3).all(|_| fs::read(path).is_err_and(is_io_error) && fs::read(control_path).is_ok())
 }

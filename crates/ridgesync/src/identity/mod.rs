@@ -12,6 +12,6 @@ pub use authority::{
 pub(crate) use certificate::FleetTrust;
 pub use certificate::{DeviceInfo, MAX_DEVICE_NAME_LENGTH};
 pub(crate) use device::Identity;
-pub(crate) use device::read_or_replace_api_token;
+pub(crate) use device::{has_bad_sector, read_or_replace_api_token};
 pub use device::{read_api_token, read_device_info};
 pub use register::{DeviceRecord, list_devices};
