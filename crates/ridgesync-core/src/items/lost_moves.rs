@@ -186,7 +186,8 @@ impl SlotData<'_> {
             self.tallies.task_balance > 0
                 && (previous.board.is_none() || !self.locations.iter().any(is_later_departure))
         };
-        let has_lost = arrival == previous
+        let is_create = self.birth.board() == Some(board) && arrival.stamp == self.content.created;
+        let has_lost = (arrival == previous && !is_create)
             || arrival.is_unreported
             || (arrival.is_superseded
                 && is_last_move()
