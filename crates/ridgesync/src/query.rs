@@ -212,8 +212,9 @@ fn passes_filter(slot: &Slot, missing_fields: &[String], filter: &BTreeMap<Strin
     filter.iter().filter(|(name, _)| !missing_fields.contains(name)).all(|(name, expected)| {
         let expected = SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
         let data = slot.parse();
-        let mut values = [find_field(&data, name)].into_iter().chain(find_count(&data, name));
-        values.any(|value| SortKey::new(value, Accents::Keep) == expected)
+        let count = find_count(&data, name);
+        let field = Some(find_field(&data, name)).filter(|value| *value != ValueRef::Null || count.is_none());
+        field.into_iter().chain(count).any(|value| SortKey::new(value, Accents::Keep) == expected)
     })
 }
 
@@ -289,6 +290,9 @@ mod json_text {
         deserializer: D,
     ) -> Result<T, D::Error> {
         let text = String::deserialize(deserializer)?;
+        crate::check_exact_numbers(text.as_bytes())
+            .and_then(|()| crate::check_unique_keys(text.as_bytes()))
+            .map_err(de::Error::custom)?;
         serde_json::from_str(&text).map_err(|error| de::Error::custom(format!("{text:?}: {error}")))
     }
 }

@@ -147,7 +147,11 @@ export function isStaleWrite(error) {
 /** Like `JSON.stringify`, and writes a `bigint` exactly. @param {unknown} value */
 export function encodeJson(value) {
   const { rawJSON } = /** @type {JSON & {rawJSON: (text: string) => unknown}} */ (JSON);
-  return JSON.stringify(value, (_key, part) => (typeof part === "bigint" ? rawJSON(String(part)) : part));
+  return JSON.stringify(value, (_key, part) => {
+    // `JSON.stringify` pads such a double with zeros, which gives another integer.
+    if (Number.isInteger(part) && !Number.isSafeInteger(part)) return rawJSON(part.toExponential());
+    return typeof part === "bigint" ? rawJSON(String(part)) : part;
+  });
 }
 
 /**
