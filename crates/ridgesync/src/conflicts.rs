@@ -101,7 +101,7 @@ pub(crate) fn list_conflicts(
     let page = Vec::from_iter(open.iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX)));
     let moves = Vec::from_iter(page.iter().map(|(key, (.., conflict))| match conflict {
         items::Conflict::SupersededMove { to, stamp, .. } if query.include_causes => {
-            Some(RecordedMove { item: key.id, to: *to, stamp: *stamp })
+            Some(RecordedMove::new(*key, *to, *stamp))
         }
         _ => None,
     }));

@@ -160,7 +160,7 @@ impl Slot {
         let mut bytes = vec![self.0[0] & !HAS_SUFFIX];
         if has_suffix {
             bytes[0] |= HAS_SUFFIX;
-            id.extend_from_slice(format!("~{:08x}", self.key().birth.compute_hash()).as_bytes());
+            id.extend_from_slice(self.key().birth.format_suffix().as_bytes());
         }
         write_prefixed(&mut bytes, &id);
         bytes.extend_from_slice(reader.remaining);

@@ -17,6 +17,11 @@ pub struct ItemTags {
 }
 
 impl Birth {
+    /// The end of the id of an item with this birth, while another item on its board has that id.
+    pub fn format_suffix(self) -> String {
+        format!("~{:08x}", self.compute_hash())
+    }
+
     /// Whether a move from `board` gave this birth to a task that had none. Clients see both as one task.
     pub fn is_successor_on(self, board: BoardId) -> bool {
         self.board() == Some(board) && self.generation() >= FIRST_SUCCESSOR_GENERATION

@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ridgesync_core::items::{Effect, SliceOperation, StampedField, ValueRef};
+use ridgesync_core::items::{Birth, Effect, ItemKey, SliceOperation, StampedField, ValueRef};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, DotSet, EntryRef, Stamp, View};
 
@@ -17,9 +17,18 @@ use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
 /// The move of the task whose id without a suffix is `item` to the board `to` at `stamp`.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct RecordedMove<'a> {
-    pub item: &'a [u8],
-    pub to: BoardId,
-    pub stamp: Stamp,
+    item: &'a [u8],
+    /// Unknown for every task from before release 0.4, since its birth can have changed after the move.
+    birth: Birth,
+    to: BoardId,
+    stamp: Stamp,
+}
+
+impl<'a> RecordedMove<'a> {
+    pub(crate) fn new(ItemKey { id, birth }: ItemKey<'a>, to: BoardId, stamp: Stamp) -> Self {
+        let is_successor = birth.board().is_some_and(|board| birth.is_successor_on(board));
+        Self { item: id, birth: if is_successor { Birth::Unknown } else { birth }, to, stamp }
+    }
 }
 
 /// The transaction of a move.
@@ -104,7 +113,7 @@ fn push_causes(
             Effect::MoveIn { .. } | Effect::Create { .. } => board,
             _ => return None,
         };
-        indexes.get(&RecordedMove { item: edit.item, to, stamp: edit.get_stamp(entry.stamp) }).copied()
+        indexes.get(&RecordedMove::new(edit.key(), to, edit.get_stamp(entry.stamp))).copied()
     };
     let (mut indexes_by_slot, mut titles) = (HashMap::new(), HashMap::new());
     for (board, edit) in list_edits(entry, |board| view.boards().contains_key(&board)) {
@@ -119,7 +128,10 @@ fn push_causes(
     let (operations, _) = list_operations(view, entry, |_, _| true);
     let mut positions_by_index = HashMap::<_, Vec<_>>::new();
     for (position, (operation, slot)) in operations.iter().enumerate() {
-        if let Some(&index) = indexes_by_slot.get(&(operation.target().1.as_bytes(), *slot)) {
+        let id = operation.target().1;
+        let key_id = id.strip_suffix(&slot.1.format_suffix()).unwrap_or(id);
+        if let Some(&index) = [id, key_id].iter().find_map(|id| indexes_by_slot.get(&(id.as_bytes(), *slot)))
+        {
             positions_by_index.entry(index).or_default().push(position);
         }
     }

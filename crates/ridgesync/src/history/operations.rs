@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ridgesync_core::items::{
-    Amount, Birth, Effect, Field, Operation, SliceOperation, StampedField, find_wall_s, parse_slice,
+    Amount, Birth, Effect, Field, ItemKey, Operation, SliceOperation, Slot, StampedField, find_wall_s,
+    parse_slice,
 };
 use ridgesync_core::{BoardId, EntryRef, View};
 
@@ -113,7 +114,7 @@ pub(super) fn list_operations(
         };
         if !is_omitted {
             let output = if is_selected(board, &operation) { &mut ops } else { &mut other_ops };
-            push_operations(entry, board, linked_board, &operation, output);
+            push_operations(view, entry, board, linked_board, &operation, output);
             slots.resize_with(ops.count, || (board, operation.birth));
         }
     }
@@ -182,14 +183,32 @@ impl OperationList {
     }
 }
 
+/// The id of the item `key` on `board`, with its suffix if it has one there, or had one until it left.
+fn find_shown_id(view: &View, board: BoardId, key: ItemKey<'_>) -> String {
+    let has_suffix = || {
+        let slots = view.boards().get(&board)?;
+        let owner = slots.get_slot(key.id).filter(|owner| owner.key() != key)?;
+        let slot = slots.get_slot_by_key(key)?;
+        let find_arrival = |slot: &Slot| {
+            let data = slot.parse();
+            let arrival = data.locations.iter().find(|location| location.board == Some(board));
+            arrival.map_or(data.content.created, |location| location.stamp).resolve_import_time()
+        };
+        Some(slot.id().as_bytes() != key.id || find_arrival(owner) < find_arrival(slot))
+    };
+    let id = copy_text(key.id);
+    if has_suffix() == Some(true) { id + &key.birth.format_suffix() } else { id }
+}
+
 fn push_operations(
+    view: &View,
     entry: EntryRef<'_>,
     board: BoardId,
     linked_board: Option<BoardId>,
     operation: &SliceOperation<'_>,
     output: &mut OperationList,
 ) {
-    let item = || copy_text(operation.item);
+    let item = || find_shown_id(view, board, operation.key());
     let (mut written_fields, mut additions): (Vec<Field<'_>>, &[Amount<'_>]) = (Vec::new(), &[]);
     if let Effect::Create { deltas, .. } = &operation.effect {
         additions = deltas;
@@ -199,14 +218,15 @@ fn push_operations(
             let fields =
                 fields.iter().filter_map(|field| Some((copy_text(field.name), field.value.to_value()?)));
             let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();
-            Operation::Create { board, item: item(), fields: fields.collect(), counters }
+            Operation::Create { board, item: copy_text(operation.item), fields: fields.collect(), counters }
         }),
         Effect::Update { fields, deltas } => (written_fields, additions) = (fields.to_vec(), deltas),
         Effect::MoveOut { to, .. } => output.push_with(|| Operation::Move { board, item: item(), to: *to }),
         Effect::MoveIn { .. } => {
+            let source = linked_board.unwrap_or(board);
             output.push_with(|| Operation::Move {
-                board: linked_board.unwrap_or(board),
-                item: item(),
+                board: source,
+                item: find_shown_id(view, source, operation.key()),
                 to: board,
             });
             let fields = list_moved_fields(operation)

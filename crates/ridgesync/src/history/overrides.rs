@@ -7,7 +7,7 @@ use ridgesync_core::{Entry, Stamp};
 
 use super::registers::{ItemChange, Register, collect_registers};
 
-/// Why an entry is selected. Of the entries with one reason, one is kept.
+/// Why an entry is selected. Of the entries with one reason, those with the best stamp are kept.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Reason {
     /// It has the next write of the register after the page's write with this stamp.
@@ -20,8 +20,8 @@ enum Reason {
 
 pub(super) struct OverridingEntries {
     page_stamps: BTreeMap<(Birth, Register), BTreeSet<Stamp>>,
-    /// Each with the stamp that it writes.
-    by_reason: BTreeMap<Reason, (Stamp, Entry)>,
+    /// Each with the stamp that they write.
+    by_reason: BTreeMap<Reason, (Stamp, Vec<Entry>)>,
     /// Those that write a register with the same stamp as the page.
     ties: Vec<Entry>,
 }
@@ -38,8 +38,12 @@ impl OverridingEntries {
     pub(super) fn observe_entry(&mut self, entry: &Entry, change: ItemChange) {
         let stamp = change.write_stamp;
         let mut select_entry = |reason, is_better: fn(&Stamp, &Stamp) -> bool| {
-            if self.by_reason.get(&reason).is_none_or(|(other, _)| is_better(&stamp, other)) {
-                self.by_reason.insert(reason, (stamp, entry.clone()));
+            let (best_stamp, entries) = self.by_reason.entry(reason).or_insert((stamp, Vec::new()));
+            if is_better(&stamp, best_stamp) {
+                (*best_stamp, *entries) = (stamp, Vec::new());
+            }
+            if stamp == *best_stamp {
+                entries.push(entry.clone());
             }
         };
         for (key, field_stamp, value) in &change.moved_fields {
@@ -69,7 +73,7 @@ impl OverridingEntries {
 
     /// The selected entries, ascending by stamp.
     pub(super) fn into_entries(self) -> impl Iterator<Item = Entry> {
-        let entries = self.by_reason.into_values().map(|(_, entry)| entry).chain(self.ties);
+        let entries = self.by_reason.into_values().flat_map(|(_, entries)| entries).chain(self.ties);
         BTreeMap::from_iter(entries.map(|entry| ((entry.stamp, entry.dot), entry))).into_values()
     }
 }
