@@ -1,4 +1,4 @@
-"""Expected: damage to any one file but `identity.pem` needs no operator, and leaves local reads available (B6, S11, O7).
+"""Expected: damage to any one file but `identity.pem` needs no operator, and leaves reads available (B6, S11, O7).
 Candidate: with a lasting bad sector in the day's file in `links/`, `status`, `export`, `import` and `revoke` fail.
 """
 
