@@ -242,6 +242,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also shows on its namesake from the same transaction |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
+| [bad-sector-in-link-counts](bug-bad-sector-in-link-counts.md) | A bad sector in the day's link counts made status, export and revoke fail |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
 | [bad-sector-in-token-blocks-start](bug-bad-sector-in-token-blocks-start.md) | A bad sector in `api-token` failed every start |
 | [blocked-join-hides-gap-of-rebase](bug-blocked-join-hides-gap-of-rebase.md) | A blocked join kept a rebase from asking for a board's history |
@@ -261,6 +262,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
+| [create-listed-as-lost-move](bug-create-listed-as-lost-move.md) | A concurrent create was listed as a lost move |
 | [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open in part: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
 | [cut-snapshot-blocks-join-from-log](bug-cut-snapshot-blocks-join-from-log.md) | A partial snapshot kept a tablet from joining a board from its log |
@@ -276,6 +278,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [damaged-token-blocks-start](bug-damaged-token-blocks-start.md) | A damaged `api-token` prevented every start |
 | [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
 | [destroyed-task-stays-lost](bug-destroyed-task-stays-lost.md) | A task that 0.4.0 had destroyed did not return in a mixed fleet |
+| [device-history-names-other-item](bug-device-history-names-other-item.md) | History listed an edit of a suffixed item under the id of another |
 | [double-tap-confirms-overwrite](bug-double-tap-confirms-overwrite.md) | A double tap on Save overwrote a value that its user had not seen |
 | [edit-burst-beats-later-edit](bug-edit-burst-beats-later-edit.md) | After a write from a fast clock, a burst of edits beats a later concurrent edit |
 | [edit-on-shared-board-reaches-namesake](bug-edit-on-shared-board-reaches-namesake.md) | An edit or a delete on a board that had held two tasks of 0.3.0 changed the wrong one |
@@ -304,6 +307,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [history-lists-internal-writes](bug-history-lists-internal-writes.md) | History listed writes that no client had sent |
 | [history-lists-unrelated-item](bug-history-lists-unrelated-item.md) | History merged two items with one id |
 | [history-omits-merged-create-of-moved-task](bug-history-omits-merged-create-of-moved-task.md) | History lacked the edits on the board where a task was created and moved in one transaction |
+| [history-page-invents-loss-after-tie](bug-history-page-invents-loss-after-tie.md) | A page of history listed a loss that the whole history did not have |
 | [history-pages-hide-losses](bug-history-pages-hide-losses.md) | A page of history missed losses to writes outside it |
 | [holder-and-archive-restored-within-days](bug-holder-and-archive-restored-within-days.md) | An archive's own entry was lost if its holder and the only archive lost their disks within 14 days |
 | [import-accepts-rounded-identifier](bug-import-accepts-rounded-identifier.md) | An import stored a rounded id without an error |
@@ -346,9 +350,11 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [live-uplink-ignores-quota](bug-live-uplink-ignores-quota.md) | A live uplink carried relay data without bound after its quota |
 | [log-uses-up-reserve](bug-log-uses-up-reserve.md) | The write-ahead log took the whole reserve, and every later write was refused |
 | [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days can make an earlier edit win (open) |
+| [long-integer-is-rounded](bug-long-integer-is-rounded.md) | Open: a long integer that ends in zeros is stored as a double |
 | [lost-log-holds-back-later-edits](bug-lost-log-holds-back-later-edits.md) | Open: a tablet that has lost its log shows a transaction that it cannot pass on |
 | [lost-move-has-outdated-winner](bug-lost-move-has-outdated-winner.md) | A tablet listed a lost move with an outdated winner |
 | [lost-move-has-title-of-namesake](bug-lost-move-has-title-of-namesake.md) | A lost move had the title of another task with its id |
+| [lost-move-names-mover-of-namesake](bug-lost-move-names-mover-of-namesake.md) | A lost move's cause was the move of another task with its id |
 | [lost-move-of-new-task-has-no-cause](bug-lost-move-of-new-task-has-no-cause.md) | A lost move had no cause if its transaction had also created the task |
 | [lost-move-of-suffixed-task-has-no-cause](bug-lost-move-of-suffixed-task-has-no-cause.md) | A lost move had no cause if its task had a suffix |
 | [meeting-with-reset-clock-empties-relay](bug-meeting-with-reset-clock-empties-relay.md) | A relay that had a meeting under a reset clock lost its history at the correction |
@@ -427,6 +433,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
 | [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
 | [mixed-snapshot-is-never-replaced](bug-mixed-snapshot-is-never-replaced.md) | A relay never replaced a snapshot with pieces from both sides of a gap |
+| [null-filter-matches-count](bug-null-filter-matches-count.md) | `null` in a filter matched a supply that has that count |
+| [rebuilt-relay-cannot-join](bug-rebuilt-relay-cannot-join.md) | A rebuilt relay joined no board, and its commits were held back |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
