@@ -17,8 +17,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// Whether the closing of `board` with `closed_stamp`, which is about to be shown, came after this tablet's join. A join
-    /// can bring an outdated, open copy of a closed board, so the clocks decide until the tablet has met an archive
-    /// or a gateway.
+    /// can bring an outdated, open copy of a closed board, so the clocks decide until the tablet has an archive's
+    /// state from after the join.
     pub(super) fn is_closed_after_join(&self, board: BoardId, closed_stamp: Stamp) -> bool {
         let was_open = self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
         let joined_s = self.state.added.join_times_s.get(&board);
@@ -38,7 +38,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Confirms the joins of the boards that are open after a meeting with an archive or a gateway. Call it once that has
-    /// been applied.
+    /// been applied. A gateway's copy counts only if its age is no older than the join.
     fn confirm_open_joins(&mut self) -> Result<(), StoreError> {
         if !std::mem::take(&mut self.state.volatile.can_confirm_joins) {
             return Ok(());
@@ -47,7 +47,13 @@ impl<S: Store> Replica<S> {
             !self.state.added.rejoined_boards.contains(*board)
                 && self.state.boards.get(board).is_some_and(|slots| !slots.is_closed())
         };
-        self.confirm_joins(Vec::from_iter(self.state.added.join_times_s.keys().copied().filter(is_open)))
+        let archive_meetings = self.state.meetings.values().filter(|(_, is_archive)| *is_archive);
+        let current_s = (archive_meetings.map(|(met_s, _)| *met_s))
+            .chain(self.state.get_current_age().map(|age| age.time_s))
+            .max();
+        let joins =
+            self.state.added.join_times_s.iter().filter(|(_, joined_s)| Some(**joined_s) <= current_s);
+        self.confirm_joins(Vec::from_iter(joins.map(|(board, _)| *board).filter(is_open)))
     }
 
     /// Leaves each board that was closed while this tablet stored it, once archives have all of its entries. It waits while a
