@@ -38,14 +38,27 @@ impl<S: Store> Replica<S> {
                 copies.entry((hash, negate_additions(entry))).or_default().push((entry.dot, entry.stamp));
             }
         })?;
+        let last_missing = state.select_own_dots(&state.archived).difference(&state.whole).last_dots().max();
+        let mut checked = returned.clone();
         for ((hash, slices), copies) in copies.into_iter().filter(|((_, slices), _)| !slices.is_empty()) {
+            // If every copy is from a lost disk, a later entry of that disk may be their compensation.
+            if copies.len() > 1
+                && copies.iter().all(|(dot, _)| returned.contains(*dot) && Some(*dot) < last_missing)
+            {
+                checked = checked.difference(&copies.iter().map(|(dot, _)| *dot).collect());
+                continue;
+            }
             let hashes = (1..copies.len()).map(|index| RequestHash(hash).derive_hash(index as u64));
             for hash in hashes.filter(|hash| stored_hashes.insert(hash.0)) {
                 self.append_compensation(hash, slices.clone(), &copies, now)?;
             }
         }
         self.mark_retries(&returned_hashes, &stored_hashes, now)?;
-        self.record(Event::RequestsChecked(returned)).map(|()| true)
+        if checked.is_empty() {
+            Ok(false)
+        } else {
+            self.record(Event::RequestsChecked(checked)).map(|()| true)
+        }
     }
 
     /// The entry follows `copies`, also if this device has never shown their boards.
