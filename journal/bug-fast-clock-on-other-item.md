@@ -17,6 +17,10 @@ for that, since one can end just before the archive's repair, with an equal entr
 **Left.** A write takes its entry's stamp if both walks fail: the device lacks a whole entry beyond that cut, as after an interrupted catch-up or one from a 0.4.0 device, or there are more than 4,096. The second
 walk also gives no bound for a task of 0.3.0, or one that another device has moved beyond the cut. An entry that the device lacks may have written such a task, and causal order ranks above the order of clocks.
 
+No rule of the receiver can do better. It gets the same bytes whether or not the trimmed transaction has also set that field on the task's earlier board, if the repair is in the part of the catch-up that has not arrived.
+Its edit must exceed the future stamp in one history, and not in the other. That settles a sender of 0.4.0, whose responses do not say whether they include all repairs.
+A later sender could list the ids with future stamps before its first step. That needs a new message, and no code was tried.
+
 **Test.** `fast_clock_on_unrelated_item`, `fast_clock_in_trimmed_catch_up`, and three tests in `tests/meetings/clocks.rs`.
 Expected failures: `fast_clock_in_interrupted_catch_up` and `fast_clock_in_catch_up_from_0_4`.
 

@@ -1,5 +1,5 @@
 """Expected: after a write from a fast clock, the later of two concurrent edits wins, to the second (G8).
-Actual: each edit of a field with a future stamp takes two stamps, of which a second has eight. So a burst gains one
+Once: each edit of a field with a future stamp takes two stamps, of which a second has eight. So a burst gains one
 second for every four edits. The burst here is long, so that the outcome does not depend on the speed of the commits.
 """
 
@@ -21,7 +21,7 @@ fast.commit_operations(build_create(board, "other"))
 set_clocks(fleet, 0)
 sync_through(archive, fast, early, late)
 
-# 240 edits gain 60 s, and would gain 30 s with one stamp each.
+# 240 edits gain 30 s, and would gain 60 s with two stamps each.
 late.send_request("PUT", "/v1/clock", {"offset_s": 50})
 late.commit_operations(build_set(board, "task", status="late"))
 for index in range(1 if IS_CONTROL else 240):

@@ -10,6 +10,7 @@ use super::Replica;
 use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
 use crate::serialization::compute_hash;
 use crate::store::{Store, StoreError, StoreReader};
+use crate::writes::{Write, WriteTarget};
 use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, WriterId};
 
 /// The most entries that one commit reads, and the most ids that are remembered.
@@ -22,6 +23,8 @@ const UNBOUNDED: Stamp = Stamp(u64::MAX);
 pub(super) struct FutureStamps {
     all: StampBounds,
     beyond_repairs: Option<UnrepairedBounds>,
+    /// The hashes of the targets and stamps of this run's recent writes that the device does not take for possible retries.
+    own_writes: HashSet<u64>,
 }
 
 /// The bounds for the entries outside a cut that an archive has shown. Within it, each task's board has all its stamps.
@@ -46,6 +49,17 @@ struct StampBounds {
 }
 
 impl FutureStamps {
+    pub fn is_own_write(&self, target: &WriteTarget, stamp: Stamp) -> bool {
+        self.own_writes.contains(&compute_hash(&(target, stamp)))
+    }
+
+    pub fn add_own_writes(&mut self, writes: &[Write]) {
+        if self.own_writes.len() > MAX_SCANNED_COUNT {
+            self.own_writes.clear();
+        }
+        self.own_writes.extend(writes.iter().map(|(target, version)| compute_hash(&(target, version.stamp))));
+    }
+
     pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
         // The stamps of a task of release 0.3 can reach its board after the conflict, from the archive's log.
         let beyond_repairs = self.beyond_repairs.as_ref().filter(|_| key.birth.is_from_create());
@@ -176,7 +190,7 @@ impl<S: Store> Replica<S> {
     /// Extends `future_stamps` to the causal past of the next commit, if that has a stamp ahead of `wall_s`.
     pub(super) fn update_future_stamps(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let (heads, latest) = (&self.state.dependencies, self.state.counters.clock.latest);
-        let (FutureStamps { all, beyond_repairs }, is_ahead) =
+        let (FutureStamps { all, beyond_repairs, .. }, is_ahead) =
             (&mut self.future_stamps, latest.seconds() > wall_s);
         if !is_ahead || !all.add_causal_past(&self.store, heads, latest, wall_s)? {
             *all = StampBounds::from_floor(heads, latest);

@@ -8,6 +8,7 @@ use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
+use crate::writes::WriteTarget;
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
 
 /// The longest board name, in bytes.
@@ -121,6 +122,9 @@ impl<S: Store> Replica<S> {
                 operations,
                 (stamp, now.wall_s),
                 &|id| future_stamps.get_bound(id),
+                &|board, key, field, stamp| {
+                    future_stamps.is_own_write(&WriteTarget::new(board, key, field), stamp)
+                },
             )?)
         })
     }
@@ -210,9 +214,7 @@ impl<S: Store> Replica<S> {
         let mut slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
-            if request_id.is_some() {
-                stamp = replica.prepare_write_back(stamp, &mut slices)?;
-            }
+            stamp = replica.prepare_write_back(stamp, &mut slices, request_id.is_some())?;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)

@@ -24,12 +24,16 @@ impl<S: Store> Replica<S> {
         &mut self,
         stamp: Stamp,
         slices: &mut [(BoardId, Vec<u8>)],
+        has_request_id: bool,
     ) -> Result<Stamp, StoreError> {
-        if knows_shown_requests(&self.state) {
+        let list_writes = || list_new_writes(stamp, slices.iter().map(|(board, slice)| (*board, &slice[..])));
+        if !has_request_id || knows_shown_requests(&self.state) {
+            if stamp.seconds() > self.wall_s {
+                self.future_stamps.add_own_writes(&list_writes());
+            }
             return Ok(stamp);
         }
-        let writes = list_new_writes(stamp, slices.iter().map(|(board, slice)| (*board, &slice[..])));
-        let overwrites = writes.into_iter().map(|(target, written)| Overwrite {
+        let overwrites = list_writes().into_iter().map(|(target, written)| Overwrite {
             previous: target.find_version(&self.state.boards),
             target,
             written,

@@ -62,7 +62,7 @@ pub(crate) struct Overwrite {
 }
 
 impl WriteTarget {
-    fn new(board: BoardId, key: ItemKey<'_>, field: Option<&[u8]>) -> Self {
+    pub fn new(board: BoardId, key: ItemKey<'_>, field: Option<&[u8]>) -> Self {
         let board = key.birth.board().is_none().then_some(board);
         Self { id: key.id.to_vec(), birth: key.birth, board, field: field.map(<[u8]>::to_vec) }
     }

@@ -231,3 +231,18 @@ fn the_later_edit_of_a_moved_task_wins_after_a_trimmed_entry_from_a_fast_clock()
         assert_eq!(read_status(&fleet, task).unwrap(), "later", "{source} {restarts} {moves}");
     }
 }
+
+#[test]
+fn a_burst_of_edits_after_a_fast_clock_takes_one_stamp_for_each() {
+    let mut fleet = create_fleet(&["X", "X", "X", "*"]);
+    for (error_s, item) in [(DAY_S, "first"), (DAY_S + 60, "second")] {
+        run_with_clock_error(&mut fleet, error_s, |fleet| set_field(fleet, 0, ('X', item), "status", "fast"));
+    }
+    fleet.meet_all();
+    (0..8)
+        .for_each(|index| _ = set_field(&mut fleet, 1, ('X', "first"), "status", &format!("sooner {index}")));
+    fleet.now.wall_s += 1;
+    set_field(&mut fleet, 2, ('X', "first"), "status", "later");
+    fleet.meet_all();
+    assert_eq!(read_status(&fleet, ('X', "first")).as_deref(), Some("later"));
+}
