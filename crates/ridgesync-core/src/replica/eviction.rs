@@ -8,7 +8,7 @@ use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
 use crate::state::{Age, Event};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardSet, Cut, Dot, DotSet, Stamp, Time};
+use crate::{BoardSet, Cut, Delivery, Dot, DotSet, Stamp, Time};
 
 /// History expires in this many parts per retention period.
 const CHECKPOINTS_PER_RETENTION: u64 = 10;
@@ -24,29 +24,25 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            if replica.state.is_removed_news_expired(wall_s, retention_s) {
-                replica.record(Event::RemovedNewsExpired)?;
-            }
-            let expiry_clock_s = replica.state.get_expiry_clock_s(wall_s);
-            replica.maintain_refill_requests(expiry_clock_s)?;
+            replica.maintain_refill_requests(replica.state.get_expiry_clock_s(wall_s))?;
+            let date_s = replica.state.get_checkpoint_date_s(wall_s);
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints
                 .iter()
-                .rposition(|(set_s, _)| expiry_clock_s.saturating_sub(*set_s) >= retention_s)
+                .rposition(|(set_s, _)| replica.state.get_checkpoint_age_s(*set_s, wall_s) >= retention_s)
             {
                 replica.expire_history(retention_checkpoints[index].1.clone())?;
             }
             replica
                 .state
                 .retention_checkpoints
-                .retain(|(set_s, _)| *set_s <= expiry_clock_s.saturating_add(retention_s));
-            let is_recent = |(set_s, _): &(u64, Cut)| {
-                set_s.abs_diff(expiry_clock_s) < retention_s / CHECKPOINTS_PER_RETENTION
-            };
+                .retain(|(set_s, _)| *set_s <= date_s.saturating_add(retention_s));
+            let is_recent =
+                |(set_s, _): &(u64, Cut)| set_s.abs_diff(date_s) < retention_s / CHECKPOINTS_PER_RETENTION;
             if !replica.state.retention_checkpoints.last().is_some_and(is_recent)
                 && !replica.state.find_evictable().is_subset(&replica.state.expired)
             {
-                replica.record(Event::RetentionCheckpointSet { wall_s: expiry_clock_s })?;
+                replica.record(Event::RetentionCheckpointSet { wall_s })?;
             }
             if replica.state.neighborhood.is_expiry_due(wall_s) {
                 replica.record(Event::NeighborhoodExpired { wall_s })?;
@@ -75,6 +71,19 @@ impl<S: Store> Replica<S> {
             replica.expire_some_slots(now)?;
             if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
         })
+    }
+
+    /// Records the archive time of `delivery`, if it changes the dates of history.
+    pub(super) fn learn_archive_time(&mut self, delivery: &Delivery, wall_s: u64) -> Result<(), StoreError> {
+        let age = match delivery {
+            Delivery::Age(age, _) => Some(*age),
+            Delivery::TransferStarted(transfer) => transfer.age,
+            _ => None,
+        };
+        match age.filter(|age| self.state.accepts_archive_time(age.time_s, wall_s, self.config.retention_s)) {
+            Some(Age { time_s, .. }) => self.record(Event::ArchiveTimeLearned { time_s, wall_s }),
+            None => Ok(()),
+        }
     }
 
     /// Treats all archived history as past retention.

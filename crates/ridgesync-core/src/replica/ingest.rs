@@ -18,6 +18,7 @@ impl<S: Store> Replica<S> {
         if self.state.has_future_age(now.wall_s) {
             self.record(Event::FutureAgesRemoved { wall_s: now.wall_s })?;
         }
+        self.learn_archive_time(&delivery, now.wall_s)?;
         let (state, wall_s) = (&self.state, now.wall_s);
         match delivery {
             Delivery::Entries(entries) => {

@@ -43,8 +43,7 @@ pub(crate) struct AddedState {
     /// The transactions of this device's clients that a recovery has restored. A commit waits until they are visible.
     pub recovered_transactions: crate::DotSet,
     pub repaired_cuts: super::repaired_cuts::RepairedCuts,
-    /// The latest archive time that was removed for being ahead of the clock, and the wall time of that removal.
-    pub removed_news_s: Option<(u64, u64)>,
+    pub retention_clock: super::retention_clock::RetentionClock,
 }
 
 impl State {

@@ -116,25 +116,8 @@ impl State {
     }
 
     pub(super) fn remove_future_ages(&mut self, wall_s: u64) {
-        // After an earlier reset, the latest age is limited by the reset clock.
-        let news_s = self.get_latest_news_s().max(self.added.removed_news_s.map(|(news_s, _)| news_s));
-        self.added.removed_news_s = news_s.map(|news_s| (news_s, wall_s));
+        self.keep_latest_news(wall_s);
         self.ages.retain(|(age, _)| age.time_s <= wall_s);
-    }
-
-    /// Whether the removed archive time is still ahead of a clock that has run for `retention_s`, so that the archive's clock
-    /// may have been the wrong one. A time that `wall_s` has reached stays for the next reset.
-    pub fn is_removed_news_expired(&self, wall_s: u64, retention_s: u64) -> bool {
-        self.added
-            .removed_news_s
-            .is_some_and(|(news_s, removal_s)| news_s > wall_s && wall_s.abs_diff(removal_s) >= retention_s)
-    }
-
-    /// The time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
-    /// is not before the latest archive time, including a removed one.
-    pub fn get_expiry_clock_s(&self, wall_s: u64) -> u64 {
-        let removed = self.added.removed_news_s;
-        removed.map(|(news_s, _)| news_s).into_iter().chain(self.get_latest_news_s()).fold(wall_s, u64::max)
     }
 
     /// Whether it is news that `cut` has all that an archive had at `age`.

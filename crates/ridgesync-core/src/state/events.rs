@@ -145,8 +145,10 @@ pub(crate) enum Event {
     /// Those of the `Recovered` entries that a client has written.
     TransactionsRecovered(DotSet),
     RepairedCutLearned(DotSet),
-    /// The archive time that `FutureAgesRemoved` has kept no longer dates history.
-    RemovedNewsExpired,
+    ArchiveTimeLearned {
+        time_s: u64,
+        wall_s: u64,
+    },
 }
 
 impl State {
@@ -293,7 +295,7 @@ impl State {
             RepairedCutLearned(cut) => self.learn_repaired_cut(cut),
             AgeLearned(age, cut) => self.learn_age(age, cut),
             FutureAgesRemoved { wall_s } => self.remove_future_ages(wall_s),
-            RemovedNewsExpired => self.added.removed_news_s = None,
+            ArchiveTimeLearned { time_s, wall_s } => self.learn_archive_time(time_s, wall_s),
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
             RefillRequested(archive, request) => {
                 self.neighborhood.insert_refill_request(archive, request);
@@ -314,9 +316,7 @@ impl State {
                     };
                 }
             }
-            RetentionCheckpointSet { wall_s } => {
-                self.retention_checkpoints.push((wall_s, self.find_evictable()))
-            }
+            RetentionCheckpointSet { wall_s } => self.set_retention_checkpoint(wall_s),
             NoticeLearned(signed) => {
                 if let crate::Notice::Revocation { device } = signed.notice {
                     self.added.copy_holders.remove_holder(device);

@@ -18,6 +18,7 @@ mod recovery;
 mod repaired_cuts;
 mod reports;
 mod required_past;
+mod retention_clock;
 mod second_copies;
 mod slice_batch;
 mod snapshot_needs;

@@ -370,3 +370,31 @@ fn a_relay_keeps_what_it_carries_through_a_reset_and_a_correction_of_its_clock()
         }
     }
 }
+
+#[test]
+fn a_relay_keeps_what_it_downloads_under_a_slow_clock_or_from_a_fast_archive() {
+    let (tablet, relay, error_s) = (2, 3, 30 * 86_400);
+    for is_archive_fast in [false, true] {
+        let mut fleet = Fleet::new(&["*", "AB", "AB", "Z"]);
+        fleet.now.wall_s += 86_400;
+        dispatch(&mut fleet);
+        fleet.run_meeting(relay, ARCHIVE, true);
+        if is_archive_fast {
+            fleet.pass_time(1);
+        }
+        let (archive, time_s) = (ridgesync_core::DeviceId(ARCHIVE as u32), fleet.now.wall_s + error_s);
+        let cut = fleet.replicas[ARCHIVE].view().visible_cut().clone();
+        let age = ridgesync_core::Delivery::Age(
+            ridgesync_core::Age { archive, time_s, entry_count: cut.count_dots() },
+            cut,
+        );
+        fleet.replicas[relay].ingest(age, fleet.now).unwrap();
+        for delay_s in [1, if is_archive_fast { 1 } else { error_s }] {
+            fleet.now.wall_s += delay_s;
+            fleet.replicas[relay].maintain(fleet.now).unwrap();
+            fleet.flush(relay);
+        }
+        fleet.run_meeting(tablet, relay, true);
+        assert_eq!(fleet.get_count(tablet, 'A'), Some(1), "is_archive_fast {is_archive_fast}");
+    }
+}
