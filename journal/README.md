@@ -300,6 +300,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [full-tablet-with-new-board-hangs-meeting](bug-full-tablet-with-new-board-hangs-meeting.md) | A meeting with a full tablet hung if the peer asked for its new board |
 | [full-tablets-never-resume-session](bug-full-tablets-never-resume-session.md) | A first fix of uploads from a full disk left the session of two full tablets open forever |
 | [future-board-age](bug-future-board-age.md) | A stored board age that was ahead of the clock made stale boards look current |
+| [gateway-join-leaves-closed-board](bug-gateway-join-leaves-closed-board.md) | A tablet left a board that it had joined through a gateway after the closing |
 | [gateway-never-compensates](bug-gateway-never-compensates.md) | A restored tablet that had become a gateway never compensated a repeated request |
 | [gateway-without-archive-blocks-join](bug-gateway-without-archive-blocks-join.md) | A gateway that had lost its uplink blocked a new tablet's join |
 | [heads-from-0-4-lose-dependency](bug-heads-from-0-4-lose-dependency.md) | An upgraded tablet took over a dependency loss and wrong stamps from a peer of release 0.4.0 |
@@ -435,6 +436,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [mixed-snapshot-is-never-replaced](bug-mixed-snapshot-is-never-replaced.md) | A relay never replaced a snapshot with pieces from both sides of a gap |
 | [null-filter-matches-count](bug-null-filter-matches-count.md) | `null` in a filter matched a supply that has that count |
 | [rebuilt-relay-cannot-join](bug-rebuilt-relay-cannot-join.md) | A rebuilt relay joined no board, and its commits were held back |
+| [slow-clock-dates-download](bug-slow-clock-dates-download.md) | A relay with a slow clock dropped its latest download when the clock was corrected |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
