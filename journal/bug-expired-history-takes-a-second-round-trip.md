@@ -16,4 +16,10 @@ snapshots of all its neighbors' boards unasked, or keep history past the configu
 **Attempt:** a trace showed that the gateway also dropped its board before the request arrived. It now
 [keeps it](bug-simulated-relays-leave-devices-behind.md), but the seed still fails: that is only one of the tablet's two boards, and by then no relay has the archive's entry.
 
+**Seed 1100884** has the same cause. The gateway learns that the entries are archived 65 hours before it meets the courier, and retention is 24 hours. The tablet behind the courier learns that it is stale in its last meeting.
+With a retention of 48 hours the seed still fails. With 64 hours, or with one more round trip, nothing is undelivered.
+
+**Second attempt:** a relay fetched, unasked, the snapshots of its direct neighbors' boards whose history it lacks. Seed 1100884 then passed, but 502392 still failed.
+The relay cannot know whether a tablet has caught up elsewhere: for one that had, its metered meeting took 153,112 bytes instead of 947. That is undone.
+
 **Test:** `expired_history_needs_second_round_trip`, an expected failure.

@@ -10,6 +10,9 @@
 So the join can end only if the joiner withholds the leader's latest transaction, and with it each crew edit that follows. That was built: after relays had closed one gap and left a new one, catch-ups waited for the joined board, for an hour to four days.
 It [hid crew edits](bug-open-join-hides-crew-edits.md), which is worse than an open join, and was undone.
 
+No rule avoids both. At its meeting with the leader, the joiner cannot tell the history in which the courier returns from the one in which it does not. The first needs the transaction withheld, and R3 requires it shown.
+R14 keeps the leader from downloading the other slice.
+
 The join ends in the first round in which the leader downloads with relay data, or brings no transaction on the joined board that the courier lacks.
 
 **Test.** `join_overtaken_by_catch_ups`, an expected failure.

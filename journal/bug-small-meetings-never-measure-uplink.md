@@ -11,6 +11,6 @@ which is about 7 kB at 20 kB/s. A fast session, one with less than half the roun
 
 Meetings with less data are still not measured: one late acknowledgement is the same on a slow link and on Wi-Fi with a slow disk, and the second must carry the history.
 
-**Test.** `short_meetings_together_measure_an_undeclared_uplink` and `only_consecutive_slow_sessions_add_up_to_an_uplink`.
+**Test.** `short_meetings_together_measure_an_undeclared_uplink` and `only_consecutive_slow_sessions_add_up_to_an_uplink`. `very_short_meetings_still_download_foreign_history_on_an_undeclared_uplink` is expected to panic.
 
 **Cost.** A few words of memory for each peer.
