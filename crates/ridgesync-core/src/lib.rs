@@ -58,8 +58,8 @@ pub use replica::{
     RequestOutcome,
 };
 pub use session::{
-    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork, Progress,
-    ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
+    Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork,
+    Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
 };
 pub use state::{Age, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION};
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};

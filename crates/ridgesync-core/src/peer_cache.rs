@@ -33,6 +33,8 @@ pub(crate) enum CacheKey {
     JoinRequestCursor(DeviceId),
     /// The heads of all boards at the latest cut for which an archive has sent them.
     ArchiveHeads,
+    /// The devices whose names this one may ask for.
+    UnnamedDevices,
 }
 
 impl CacheKey {

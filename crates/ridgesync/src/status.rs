@@ -43,7 +43,7 @@ pub struct NodeStatus {
     pub links: Vec<LinkUsage>,
     /// The daily bytes on all uplinks after which they download no relay data.
     pub uplink_quota_bytes: Option<u64>,
-    /// The names of the devices that this one has met, by index.
+    /// The names of the devices that this one has met, and of the possible authors of lost moves, by index.
     #[schema(value_type = BTreeMap<String, String>)]
     pub device_names: BTreeMap<DeviceId, String>,
     /// What uses the disk.

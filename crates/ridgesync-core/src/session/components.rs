@@ -9,6 +9,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
 use super::fetch::{CrewRole, Fetch};
+use super::mover_names::MoverNames;
 use super::notices::NoticeExchange;
 use super::opening::Opening;
 use super::peer_messages::{
@@ -55,6 +56,7 @@ pub(super) struct Components {
     /// The unshared boards at the first poll. An archive has their names when it sends `Synced`.
     offered_boards: Option<BoardSet>,
     pub reports: ReportExchange,
+    pub movers: MoverNames,
     reassembly: Reassembly,
     retired_set_count: usize,
     /// See [`Session::serve_only`](super::Session::serve_only).
@@ -88,6 +90,7 @@ impl Components {
             foreign_writes: ForeignWriteGossip::default(),
             offered_boards: None,
             reports: ReportExchange::default(),
+            movers: MoverNames::default(),
             reassembly,
             retired_set_count: 0,
             is_serving_only: false,
@@ -137,6 +140,8 @@ impl Components {
                 (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
                 (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
             }
+            Message::DeviceNameRequest(devices) => self.movers.receive_request(devices),
+            Message::DeviceNames(names) => self.movers.receive_names(&names, inputs, channel),
             // The dialer has sent it before it learned of the rejection.
             _ if !self.opening.has_sets => {}
             Message::Dots(code) => channel.sets.receive_dots(&code)?,
@@ -267,6 +272,7 @@ impl Components {
         let (channel, config) = (&mut self.channel, inputs.config);
         self.fetch.deliver_buffered(channel);
         self.reassembly.save_part(&mut channel.deliveries);
+        self.movers.observe_deliveries(first_index, inputs, channel);
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
         for delivery in channel.deliveries[first_index..].iter_mut().filter(|_| !config.is_peer_archive) {
             let age = match delivery {
@@ -329,6 +335,7 @@ impl Components {
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
             self.poll_directory(inputs)?;
+            self.movers.poll_names(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
         if !self.is_serving_only {
@@ -453,6 +460,7 @@ impl Components {
         });
         if self.fetch.is_synced(inputs, &self.peer)
             && self.reports.is_settled(inputs)
+            && self.movers.is_settled()
             && !std::mem::replace(&mut self.has_sent_synced, true)
         {
             self.reassembly.remove_unused_part(&mut channel.deliveries);

@@ -15,6 +15,7 @@ mod frames;
 mod history;
 mod hub;
 mod link;
+mod mover_names;
 mod names;
 mod notices;
 mod opening;
@@ -34,6 +35,7 @@ pub use self::config::{Context, Progress, SessionConfig, SessionError};
 pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
 use self::link::Link;
+pub use self::mover_names::DeviceNames;
 use self::opening::Opening;
 use self::sets::Encoding;
 pub use self::wire::PROTOCOL_VERSION;
@@ -113,6 +115,12 @@ impl Session {
     /// rename that this device knows. The replica does not store them.
     pub fn take_peer_renames(&mut self) -> Vec<(crate::BoardId, String)> {
         std::mem::take(&mut self.components.channel.peer_renames)
+    }
+
+    /// Makes a new session exchange the `names` of the authors of lost moves.
+    pub fn with_device_names(mut self, names: Arc<dyn DeviceNames>) -> Self {
+        self.components.movers.names = Some(names);
+        self
     }
 
     /// Stops or resumes asking for relay data, for example at a quota.

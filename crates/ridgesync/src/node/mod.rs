@@ -360,15 +360,9 @@ impl Node {
         self.host().registry.list_sessions().iter().map(|session| session.get_status()).collect()
     }
 
-    /// The name of `device`, if it is this device or one that this device has met or has a report of.
+    /// The name of `device`, if it is this device or one that this device has met, has a report of, or has asked a peer about.
     pub fn get_peer_name(&self, device: DeviceId) -> Option<String> {
-        if device == self.0.info.device {
-            Some(self.0.info.name.clone())
-        } else {
-            self.writer()
-                .get_peer_name(device)
-                .or_else(|| self.view().get_device_name(device).map(str::to_owned))
-        }
+        ridgesync_core::DeviceNames::get_name(self.host(), device)
     }
 
     /// Reports on the boards, the sessions and the disk.

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ridgesync_core::{Context, Delivery, PendingWork, Progress, Session, SessionConfig, SessionError, Work};
+use ridgesync_core::{
+    Context, Delivery, DeviceId, DeviceNames, PendingWork, Progress, Session, SessionConfig, SessionError,
+    Work,
+};
 
 use super::transport::Output;
 use super::{SessionHandle, SessionHost};
@@ -192,8 +195,23 @@ impl Engine {
             Session::new(self.config, &self.host.hub, context)
                 .with_codec(self.host.codec.clone())
                 .with_device_name(&self.host.device_name)
+                .with_device_names(self.host.clone())
         };
         self.session.take().unwrap_or_else(create_session)
+    }
+}
+
+impl DeviceNames for SessionHost {
+    fn get_name(&self, device: DeviceId) -> Option<String> {
+        self.writer.get_peer_name(device).or_else(|| {
+            let view = &self.writer.publisher.get_state().view;
+            let own_name = (device == self.device).then_some(self.device_name.as_str());
+            own_name.or_else(|| view.get_device_name(device)).map(str::to_owned)
+        })
+    }
+
+    fn record_name(&self, device: DeviceId, name: &str) {
+        self.writer.record_peer_name(device, name);
     }
 }
 

@@ -48,6 +48,7 @@ pub(crate) struct SessionHost {
     pub links: LinkLog,
     /// See [`NodeConfig::is_courier`].
     is_courier: bool,
+    device: ridgesync_core::DeviceId,
     device_name: String,
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
@@ -79,6 +80,7 @@ impl SessionHost {
             trust,
             registry: SessionRegistry::default(),
             links: LinkLog::new(&config.data_directory, config.uplink_quota_bytes),
+            device: info.device,
             device_name: info.name.clone(),
             is_courier: config.is_courier,
             tasks: TaskTracker::new(),

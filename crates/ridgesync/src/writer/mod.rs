@@ -144,7 +144,7 @@ impl Writer {
 
     /// Remembers `name`, and stores it at the next maintenance or at shutdown.
     pub(crate) fn record_peer_name(&self, device: DeviceId, name: &str) {
-        if self.peer_names.lock().insert(device, name.to_owned()).is_none() {
+        if self.peer_names.lock().insert(device, name.to_owned()).as_deref() != Some(name) {
             let _ = self.requests.send(Request::SavePeerName(device, name.to_owned()));
         }
     }

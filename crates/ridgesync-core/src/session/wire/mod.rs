@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 33;
+const MESSAGE_KIND_COUNT: u64 = 35;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -98,6 +98,10 @@ pub(super) enum Message {
     RepairedCut(SetRef<DotSet>),
     /// Whether the sender takes no pushed relay data in spite of [`Hello::relay`], as above its quota.
     RelayPaused(bool),
+    /// Asks for the names of these devices.
+    DeviceNameRequest(Vec<DeviceId>),
+    /// Answers a `DeviceNameRequest` with the names that the sender knows.
+    DeviceNames(Vec<(DeviceId, String)>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
