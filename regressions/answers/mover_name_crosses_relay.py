@@ -1,5 +1,5 @@
-"""Expected: a relay without the board brings the name of a lost move's author on its next round trip, also if the tablet
-restarts in between (I26). 0.4.0: `device_name` stays null.
+"""Expected: a relay without the board brings the name of a lost move's author on its next round trip, also if the
+tablet restarts in between (I26). 0.4.0: `device_name` stays null.
 """
 
 from support.case import IS_CONTROL, check_condition
