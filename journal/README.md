@@ -118,7 +118,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 
 | entry | bug |
 |---|---|
+| [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also showed on its namesake from the same transaction |
 | [expiry-destroys-live-task](bug-expiry-destroys-live-task.md) | K1: an archive's expiry destroyed a live task on every device |
+| [namesakes-exchange-operations](bug-namesakes-exchange-operations.md) | A move, edit or delete of a task of 0.3.0 reached its namesake |
 | [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
 | [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
 | [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |
@@ -128,6 +130,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [request-id-twice-after-restore](bug-request-id-twice-after-restore.md) | K8: after a restore, a `request_id` applied twice |
 | [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | K8: after a restore, a retry overwrote the edits that had followed its first commit |
 | [sequential-moves-merge-namesakes](bug-sequential-moves-merge-namesakes.md) | K9: three sequential moves destroyed a task of 0.3.0 |
+| [substitute-of-0-4-beats-late-edit](bug-substitute-of-0-4-beats-late-edit.md) | The tombstone that 0.4.0 writes for a written-off value beat an edit that arrived later |
 | [successor-duplicates-task](bug-successor-duplicates-task.md) | K10: a task of 0.3.0 stayed on two boards for good |
 | [retry-acknowledged-without-sync](bug-retry-acknowledged-without-sync.md) | K11: after a kill, a retry was acknowledged without a sync |
 | [rebuild-discards-intact-entries](bug-rebuild-discards-intact-entries.md) | K12: a rebuild discarded intact entries and reported success |
@@ -195,6 +198,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [history-claims-completeness](bug-history-claims-completeness.md) | K72: history said `is_complete` while transactions were missing |
 | [history-names-winner-as-loser](bug-history-names-winner-as-loser.md) | K73: history named a conflict's winner as its loser |
 | [history-of-upgraded-task-is-cut](bug-history-of-upgraded-task-is-cut.md) | K74: the history of a task of release 0.3 lost its past |
+| [written-off-value-without-archive](bug-written-off-value-without-archive.md) | Without an archive, a task that needed a written-off value stayed pending |
 | [wrong-last-change](bug-wrong-last-change.md) | K75: `last_change` named the wrong transaction |
 | [join-by-outdated-name](bug-join-by-outdated-name.md) | K76: a sync joined boards by outdated names |
 | [board-names-differ](bug-board-names-differ.md) | K77: devices kept different names of one board |
@@ -239,7 +243,6 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
 | [archives-complete-without-history](bug-archives-complete-without-history.md) | A complete meeting of two archives left out the listener's archived transactions |
-| [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also shows on its namesake from the same transaction |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-link-counts](bug-bad-sector-in-link-counts.md) | A bad sector in the day's link counts made status, export and revoke fail |
@@ -440,7 +443,6 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
-| [substitute-of-0-4-beats-late-edit](bug-substitute-of-0-4-beats-late-edit.md) | The tombstone that 0.4.0 writes for a written-off value beats an edit that arrives later |
 | [substitute-outlasts-original](bug-substitute-outlasts-original.md) | After several write-offs, an earlier value stayed although the later one had returned |
 | [substitute-waits-for-other-write-off](bug-substitute-waits-for-other-write-off.md) | Open: a task that needs a written-off value is pending while the archive misses any transaction |
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
@@ -475,4 +477,3 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | After two write-offs on an upgraded archive, a device of 0.4.0 repaired without end |
 | [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |
 | [write-off-without-archive-hides-edits](bug-write-off-without-archive-hides-edits.md) | Without an archive, edits that followed a written-off create or move stayed hidden |
-| [written-off-value-without-archive](bug-written-off-value-without-archive.md) | Open: without an archive, a task that needs a written-off value stays pending |

@@ -8,8 +8,7 @@
 
 **Fix.** The archive walks the dependencies of such an operation, and excludes each task whose arrival its author had not seen. It reads at most 131,072 entries for one task.
 
-**Left.** An author that has seen both arrivals has edited the merged task, which stays the kept one. A successor takes over every late move of its old key, also one of the other task (`successor_takes_move_of_namesake`, an expected failure).
-Two runs of 300 pairs had 46 faults on 6bc7f62, and 8 with these fixes.
+Two runs of 300 pairs had 46 faults on 6bc7f62, and 8 with these fixes. [One rule](bug-namesakes-exchange-operations.md) has since replaced them.
 
 **Test.** `edit_on_shared_board_reaches_namesake`, and `an_operation_on_the_board_of_the_merge_changes_the_task_that_its_author_saw`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** If the winning key is the delete of a succession whose task the log identifies, the balance of the last board is not consulted.
 
-**Left.** Random histories of such pairs still lose some tasks, most of them with deletes and wrong clocks. One has these same moves with other meetings, beside devices of 0.4.0: depending on the random ids, the first task shows twice and the second is lost, as before the fix. Those were not traced. The README lists them with `successor_takes_move_of_namesake`.
+Random histories of such pairs still lost tasks, so [one rule](bug-namesakes-exchange-operations.md) has replaced this one.
 
 **Test.** `returned_task_is_lost_to_namesake`, and `a_returned_task_outlives_the_succession_of_its_namesake`.
 

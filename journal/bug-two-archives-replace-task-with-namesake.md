@@ -8,7 +8,7 @@
 
 **Fix.** If the old slot has the separation mark of the board on which the successor started, a value whose stamp is just above the successor's is not copied. A correction has that stamp.
 
-**Left.** The rule does not cover a successor that started on another board than that of its create, or [edits of the kept task](bug-arriving-namesake-inherits-edit.md).
+The rule missed edited fields. A separation now also [corrects the successor](bug-namesakes-exchange-operations.md).
 
 **Test.** `two_archives_replace_task_with_namesake`, and `the_corrections_of_a_separation_stay_off_the_successor_of_the_separated_task`.
 

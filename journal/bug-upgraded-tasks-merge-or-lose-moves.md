@@ -14,9 +14,11 @@ If the result has moved on, the archive traces each origin through its log, and 
 
 Later fixes cover a [deleted result](bug-successor-deletes-merged-namesake.md), [operations that arrive after a separation](bug-late-edit-overwrites-separated-namesake.md), and [edits on a board that has held both](bug-edit-on-shared-board-reaches-namesake.md).
 
-**Left.** A task does not return if a delete may have meant it. An edit whose author had seen both tasks arrive goes to the one without the suffix. Without an archive, merged tasks are never separated.
+[One rule](bug-namesakes-exchange-operations.md) has since replaced these separations. A tablet that knows of no archive applies it too.
+
+**Left.** That tablet must store every board that the tasks have been on.
 
 **Test.** `upgraded_items_merge`, `upgraded_lost_move_has_no_winner`, `merged_upgraded_tasks_move_on`, `mover_without_either_path_merges_twins`, `successor_beats_later_delete`, and `tests/items/upgrades.rs`.
-`merged_tasks_stay_without_archive` is an expected failure.
+`merged_tasks_stay_without_archive` passes, and `merged_tasks_stay_on_partial_holders` is an expected failure.
 
 **Cost.** Not measured.

@@ -6,8 +6,10 @@
 
 **Cause.** The written-off move was the only link between the copies. An archive links them by the stamp of their create, which both tasks share.
 
-**Fix.** None. With equal values, the archive's log is the same whichever of the two was moved, and a wrong link would remove the other. Telling twins with different values apart has not been tried.
+**Fix.** If the values of the later move fit only one of the creates, the archive links that task.
 
-**Test.** `write_off_duplicates_task_with_twin`, an expected failure.
+**Left.** No fix exists for equal values. Take two histories in which the lost move took the task from the first board, or from the second. The surviving entries are equal, but the copy to remove differs, and a wrong choice destroys a task.
+
+**Test.** `write_off_duplicates_task_with_different_twin`. `write_off_duplicates_task_with_twin` is an expected failure.
 
 **Cost.** None.

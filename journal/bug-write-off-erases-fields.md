@@ -8,7 +8,7 @@
 
 **Fix.** It searches its log. For a value that no entry has, it writes a substitute with the same stamp: the value that the lost one overwrote, or a tombstone. When a reissue becomes visible, it replaces the substitutes for its values, also if the task has moved since.
 
-**Left.** A tombstone that an archive on 0.4.0 has written looks like a user's removal, and stays. The task's history has the value.
+An upgraded archive also replaces [the tombstones of 0.4.0](bug-substitute-of-0-4-beats-late-edit.md).
 
 **Test.** `write_off_of_move_erases_fields`, `added_archive_erases_fields_after_write_off`, and `a_written_off_move_takes_only_its_own_values_along_and_its_reissue_brings_them_back`.
 

@@ -1,5 +1,5 @@
 """Expected: without an archive too, a field that a written-off transaction set has its earlier value (O11, G14).
-Open: only an archive writes that value, so a task whose repair names the lost one stays pending.
+Before: only an archive writes that value, so a task whose repair names the lost one stays pending.
 """
 
 import shutil

@@ -1,5 +1,5 @@
 """Expected: without an archive too, two tasks with one id survive concurrent moves to one board (B1, I15, G14).
-Open: two of 0.3.0 merge, and only an archive separates them.
+0.4.0: two of 0.3.0 merge for good.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,6 +1,6 @@
 """Expected: a field that a written-off transaction has set gets the value of the latest other edit, also if that
 arrives after the write-off and the archive's upgrade (B1, B2, O9, O11).
-Actual: the tombstone that an archive of 0.4.0 has written for the written-off value has no mark. The upgraded archive
+Before: the tombstone that an archive of 0.4.0 has written for the written-off value has no mark. The upgraded archive
 never compares it with the late edit, which is not shown on any device.
 """
 

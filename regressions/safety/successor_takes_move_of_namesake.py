@@ -1,5 +1,5 @@
 """Expected: a move of a task never moves another task with its id (I8, I15).
-Open: two tasks of 0.3.0 have merged, and one has got a successor. That takes over a concurrent move of the other.
+Before: two tasks of 0.3.0 have merged, and one has got a successor. That takes over a concurrent move of the other.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -56,9 +56,12 @@ fn has_later_winner(boards: &BoardMap, slot: &Slot) -> bool {
     boards.values().filter_map(|state| state.get_slot_by_key(slot.key())).any(|other| {
         let other_data = other.parse();
         let mut marks = other_data.locations.iter().filter(|key| key.is_superseded);
-        // Without a birth, only a shared key shows that two slots are of one task.
+        // Without a birth, only a shared key shows that two slots are of one task. Unmarked losing keys depend on the order.
         let is_related = match data.birth {
-            Birth::Unknown => marks.any(|key| find_key(&data.locations, key).is_some()),
+            Birth::Unknown => marks.any(|key| {
+                Some(key.rank()) == winner
+                    || find_key(&data.locations, key).is_some_and(|index| data.locations[index].is_superseded)
+            }),
             _ => other.is_located() || marks.next().is_some(),
         };
         is_related && other_data.location().map(|key| key.rank()) > winner

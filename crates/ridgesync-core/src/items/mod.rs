@@ -14,7 +14,6 @@ mod expiry;
 mod imports;
 mod item;
 mod key;
-mod late_separation;
 pub mod limits;
 mod lost_moves;
 mod merge;
@@ -30,6 +29,7 @@ mod repair_time;
 mod reserved_names;
 mod restoration;
 mod separation;
+mod shared_log;
 mod slice;
 mod slot;
 mod slot_list;
@@ -37,6 +37,7 @@ mod sparse_repair;
 mod succession;
 mod tags;
 mod tallies;
+mod task_histories;
 mod task_index;
 mod transaction;
 mod unjoined_copies;
@@ -50,7 +51,6 @@ pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
-pub use late_separation::{build_late_separation, has_missing_task, has_separated_task, may_have_lost_task};
 pub use lost_moves::list_current_conflicts;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};
@@ -64,16 +64,18 @@ pub(crate) use reserved_names::is_removable_marker;
 pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_restoration};
 pub(crate) use restoration::{
     build_proven_takeover, build_value_restoration, has_substituted_copy, may_duplicate_successor,
+    may_have_unmarked_substitute,
 };
-pub use separation::mark_unseen_arrivals;
+pub use separation::{build_separation, may_need_separation};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
-pub(crate) use succession::{build_late_delete, may_have_late_delete};
+pub use succession::{build_late_delete, may_have_late_delete};
 pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
+pub(crate) use task_histories::has_several_origins;
 pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
 pub use value::{Value, ValueRef};

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::repair_scope::{RepairScope, list_linked_boards};
 use super::restoration::{LoggedOperation, find_copy};
-use super::separation::SharedLog;
+use super::shared_log::SharedLog;
 use super::{
     Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
     TaskIndex, WriteTime, build_repair,
@@ -138,7 +138,10 @@ fn find_only_task<'a>(
         .map(|slot| slot.content.created)
         .max()
         .or(orphan.has_only_edits().then_some(Stamp(0)))?;
-    let origin = SharedLog::new(log, orphan.incarnation).find_only_origin(created)?;
+    // Of several creates with one stamp, the values of a later move can fit only one.
+    let log = SharedLog::new(log, orphan.incarnation);
+    let origin = (log.find_only_origin(created))
+        .or_else(|| log.find_only_task(orphan.location()?.board?, Stamp(u64::MAX)))?;
     let (other_board, copy) = find_copy(boards, origin, orphan.key())?;
     let is_same_task =
         copy.counters.is_empty() && !own_slots.clone().any(|slot| copy.differs_in_create(slot));

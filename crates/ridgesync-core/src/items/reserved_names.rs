@@ -8,9 +8,9 @@ pub(super) const MINIMUM_PREFIX: &[u8] = b"\0minimum:";
 /// A tombstone with this prefix and a board says that the slot on that board holds another item.
 pub(super) const UNRELATED_PREFIX: &[u8] = b"\0unrelated:";
 
-/// A tombstone with this prefix and a board says that the task which was created there has been separated from the slot.
+/// A tombstone with this name says that the task has shared a slot with another, so each change is compared with the log.
 /// It extends [`UNRELATED_PREFIX`], which release 0.4 reserves too.
-pub(super) const SEPARATED_PREFIX: &[u8] = b"\0unrelated:origin:";
+pub(super) const SHARED_FIELD: &[u8] = b"\0unrelated:shared";
 
 /// A tombstone with this prefix and a board names a task whose id and create stamp an unrelated task shares.
 pub(super) const LINEAGE_PREFIX: &[u8] = b"\0lineage:";

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
-use super::separation::{SharedLog, build_separation};
+use super::shared_log::SharedLog;
 use super::succession::{FIRST_SUCCESSOR_GENERATION, build_takeover, is_losing_successor};
 use super::{
-    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
-    StampedField, ValueRef, collect_slices,
+    Address, Birth, BoardMap, Content, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
+    SlotData, StampedField, ValueRef, collect_slices,
 };
 use crate::{BoardId, Dot, Stamp};
 
@@ -23,8 +23,8 @@ pub struct LoggedOperation<'a> {
     pub(super) operation: SliceOperation<'a>,
     /// The dot and the stamp of its entry.
     pub(super) entry: (Dot, Stamp),
-    /// The entries of the arrivals on `board` that its author is known not to have seen.
-    pub(super) unseen_arrivals: Vec<Dot>,
+    /// Whether its entry has a request hash.
+    pub(crate) has_request: bool,
 }
 
 impl<'a> LoggedOperation<'a> {
@@ -35,13 +35,17 @@ impl<'a> LoggedOperation<'a> {
             stamp: operation.get_stamp(entry_stamp),
             operation,
             entry: (Dot::default(), entry_stamp),
-            unseen_arrivals: Vec::new(),
+            has_request: false,
         }
     }
 
-    /// Sets the dot of its entry, which only [`mark_unseen_arrivals`](super::mark_unseen_arrivals) needs.
+    /// Sets the dot of its entry.
     pub fn with_dot(self, dot: Dot) -> Self {
         Self { entry: (dot, self.entry.1), ..self }
+    }
+
+    pub(super) fn is_arrival(&self) -> bool {
+        matches!(self.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. })
     }
 
     pub(crate) fn has_key(&self, key: ItemKey<'_>) -> bool {
@@ -66,17 +70,13 @@ pub(super) struct Version<'a> {
     pub is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, has merged two tasks, may
-/// duplicate its successor, or may have
-/// lost its task to an expiry of release 0.4.
+/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, may duplicate its successor, or
+/// may have lost its task to an expiry of release 0.4.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
     let data = slot.parse();
     match data.location().map(|winner| winner.board) {
         Some(Some(_)) => {
-            slot.is_pending()
-                || data.has_merged_items()
-                || data.may_have_substitute()
-                || may_duplicate_successor(boards, board, slot)
+            slot.is_pending() || data.may_have_substitute() || may_duplicate_successor(boards, board, slot)
         }
         Some(None) => find_overruled_move(boards, board, slot).is_some(),
         None => false,
@@ -111,6 +111,39 @@ pub(crate) fn has_substituted_copy(boards: &BoardMap, board: BoardId, slot: &Slo
         && find_copy(boards, board, slot.key()).is_some_and(|(_, copy)| copy.may_have_substitute())
 }
 
+/// Whether the task in `slot` has a tombstone that `earlier` lacks, and that can be a [substitute of release
+/// 0.4](find_unmarked_substitute). Its stamp follows another, so it is not the first of its second.
+pub(crate) fn may_have_unmarked_substitute(slot: &Slot, earlier: Option<&Slot>) -> bool {
+    slot.is_located()
+        && slot.parse().list_client_fields().any(|field| {
+            field.value == Some(ValueRef::Null)
+                && field.stamp.counter() > 0
+                && earlier.is_none_or(|slot| slot.parse().content.get_stamp(field.name) != Some(field.stamp))
+        })
+}
+
+/// The name of the field that `logged` removes, if an archive of release 0.4 has written it for a written-off value. It is
+/// an update whose stamp directly follows one that `log` lists as absent.
+fn find_unmarked_substitute<'a>(
+    logged: &LoggedOperation<'a>,
+    log: &[LoggedOperation<'_>],
+) -> Option<&'a [u8]> {
+    let Effect::Update { fields, .. } = &logged.operation.effect else { return None };
+    let [Field { name, value: ValueRef::Null }] = fields[..] else { return None };
+    // A client's operation has a time only in a request, or in an entry whose stamp is ahead of that time.
+    logged.operation.time.filter(|time| !logged.has_request && time.wall_s >= logged.entry.1.seconds())?;
+    let lost = (name, Stamp(logged.stamp.0.checked_sub(1)?));
+    let mut contents = log.iter().filter_map(|other| other.operation.effect.content());
+    let is_listed =
+        contents.any(|content| content.absent.iter().any(|field| (field.name, field.stamp) == lost));
+    let is_write_back = log.iter().any(|other| {
+        other.has_request
+            && other.stamp.get_write_back_stamp() == logged.stamp
+            && other.entry.0.writer.device() == logged.entry.0.writer.device()
+    });
+    (is_listed && !is_write_back).then_some(name)
+}
+
 /// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
 /// applied. Only if `is_log_complete`, an operation that `log` lacks counts as lost or as never written.
 pub fn build_restoration(
@@ -127,14 +160,7 @@ pub fn build_restoration(
         return takeover;
     }
     if let Some((board, data)) = find_copy(boards, board, key) {
-        let mut restoration = restore_values(board, &data, log, is_log_complete);
-        if restoration.slices.is_empty() && data.has_merged_items() {
-            restoration.is_deferred |= !is_log_complete;
-            if is_log_complete {
-                restoration.slices = build_separation(boards, (board, &data), log);
-            }
-        }
-        return restoration;
+        return restore_values(board, &data, log, is_log_complete);
     }
     let mut restoration = Restoration::default();
     let Some((scope, delete_stamp)) = find_overruled_move(boards, board, slot) else { return restoration };
@@ -154,17 +180,19 @@ pub fn build_restoration(
     restoration
 }
 
-/// The part of [`build_restoration`] that gives a pending task the values that `log` has. It writes no substitute, so it
-/// needs only `board` among `boards`, and any part of the log.
+/// The part of [`build_restoration`] that gives a task the values that `log` has. It needs only `board` among `boards`.
+/// A pending task gets a substitute only if `boards` has each board in `log`: any other may still have the value.
 pub(crate) fn build_value_restoration(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: &[LoggedOperation<'_>],
+    is_log_complete: bool,
 ) -> Restoration {
-    let slot =
-        boards.get(&board).and_then(|state| state.get_slot_by_key(key)).filter(|slot| slot.is_pending());
-    let slices = slot.map(|slot| restore_values(board, &slot.parse(), log, false).slices);
-    Restoration { slices: slices.unwrap_or_default(), is_deferred: false }
+    let Some((board, copy)) = find_copy(boards, board, key) else { return Restoration::default() };
+    let may_substitute =
+        copy.content.absent.is_empty() || log.iter().all(|logged| boards.contains_key(&logged.board));
+    let restoration = restore_values(board, &copy, log, is_log_complete && may_substitute);
+    Restoration { is_deferred: restoration.is_deferred && !is_log_complete, ..restoration }
 }
 
 /// Whether a move wins in `slot`, although a task without a birth has got a successor there, on `board`.
@@ -227,7 +255,12 @@ fn restore_values(
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
     let is_key_shared = slot.birth == Birth::Unknown
         && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp(0)).is_none();
-    let mut has_substitute = false;
+    let is_shown_substitute = |logged: &LoggedOperation<'_>| {
+        find_unmarked_substitute(logged, log)
+            .is_some_and(|name| slot.content.get_stamp(name) == Some(logged.stamp))
+    };
+    let mut has_substitute =
+        slot.content.get_stamp(SUBSTITUTE_FIELD).is_none() && log.iter().any(is_shown_substitute);
     for register in slot.content.registers(board) {
         let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
         if Target::parse(register.name).is_some()
@@ -308,7 +341,9 @@ fn collect_versions<'a>(
             && (slot.birth != Birth::Unknown || created.is_none_or(|created| created == slot.content.created))
     };
     let mut versions = BTreeMap::<_, Vec<_>>::new();
-    for version in log.iter().filter(is_own).flat_map(list_versions) {
+    let operations =
+        log.iter().filter(is_own).filter(|logged| find_unmarked_substitute(logged, log).is_none());
+    for version in operations.flat_map(list_versions) {
         if version.is_original || version.field.value != ValueRef::Null || is_inherited(version.field) {
             versions.entry(version.field.name).or_default().push(version);
         }
@@ -354,6 +389,12 @@ fn list_substitutes<'a: 'b, 'b>(
     substitutes
 }
 
+/// Whether `logged` is a write-back that returns an item, the only repair whose own stamp is that of its key.
+pub(super) fn is_write_back(logged: &LoggedOperation<'_>) -> bool {
+    matches!(&logged.operation.effect, Effect::Repair { locations, .. }
+        if logged.operation.time.is_some() && matches!(locations[..], [key] if key.stamp == logged.stamp))
+}
+
 pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
     let (stamp, operation) = (logged.stamp, &logged.operation);
     let written = match &operation.effect {
@@ -361,10 +402,7 @@ pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<I
         _ => &[],
     };
     let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
-    // A write-back that returns an item is the only repair whose own stamp is that of its key.
-    let is_write_back = matches!(&operation.effect, Effect::Repair { locations, .. }
-        if operation.time.is_some() && matches!(locations[..], [key] if key.stamp == stamp));
-    let is_from_client = is_write_back || !operation.effect.is_maintenance();
+    let is_from_client = is_write_back(logged) || !operation.effect.is_maintenance();
     (written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)))
         .chain(carried)
         .map(move |field| Version { field, is_original: is_from_client && field.stamp == stamp })
@@ -374,7 +412,7 @@ pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<I
 mod tests {
     use smallvec::{SmallVec, smallvec};
 
-    use super::super::{AbsentField, BoardState, Field, parse_slice};
+    use super::super::{AbsentField, BoardState, parse_slice};
     use super::*;
 
     #[test]

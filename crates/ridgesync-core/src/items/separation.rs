@@ -1,347 +1,241 @@
-//! Separates tasks without a birth that concurrent moves have merged in one slot. Only a log tells their values apart.
+//! Separates tasks without a birth that have shared a slot, and undoes what the operations on one have done to another.
 //!
-//! Such a task is known by its *origin*, the board of its create, since concurrent creates on one board are one task.
+//! The [histories](super::task_histories) say where each task is and which values it has. A task keeps a copy under its old
+//! key or its successor's only if that is on the right board. Otherwise it gets a *separated* birth. Ordinary repairs
+//! delete those other keys, so only a separated one is ever moved or revived here, and no repair undoes another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::reserved_names::{SEPARATED_PREFIX, format_name};
-use super::restoration::{LoggedOperation, list_versions};
-use super::succession::FIRST_SUCCESSOR_GENERATION;
-use super::{
-    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, SlotData, StampedField, ValueRef,
-    collect_slices,
+use smallvec::smallvec;
+
+use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
+use super::reserved_names::SHARED_FIELD;
+use super::restoration::LoggedOperation;
+use super::task_histories::{
+    ConnectedLog, TaskHistories, TaskHistory, get_separated_generation, select_by_values,
 };
-use crate::serialization::compute_hash;
+use super::{
+    Address, Birth, BoardMap, Content, ItemKey, ItemKind, Location, Register, Slot, SlotData, StampedField,
+    ValueRef, collect_slices,
+};
 use crate::{BoardId, Dot, Stamp};
 
-/// The operations of clients on one incarnation of a key without a birth, which several items can share.
-pub(super) struct SharedLog<'l, 'a> {
-    operations: Vec<&'l LoggedOperation<'a>>,
-    /// The result of [`SharedLog::trace_paths`], by the stamp and the destination of the move.
-    traced_origins: BTreeMap<(Stamp, BoardId), BoardId>,
-}
+/// The slots of one id, by birth and board.
+type Slots<'a> = BTreeMap<(Birth, BoardId), SlotData<'a>>;
 
-/// A task that needs a slot of its own.
-pub(super) struct MergedTask {
-    pub origin: BoardId,
-    pub created: Stamp,
-    /// The location key of that slot.
-    pub arrival: Address,
-    /// The stamp of the entry that gave it that slot, if a late separation has found one.
-    pub separated: Option<Stamp>,
-}
+/// Encoded operations, by the birth and the board of their slot.
+type Operations = BTreeMap<(Birth, BoardId), Vec<u8>>;
 
-/// The slices that give each task in `merged` on `board` but one a birth and a slot of its own, and give every task its
-/// own values. There are none if `boards` has those already.
-pub(super) fn build_separation(
-    boards: &BoardMap,
-    (board, merged): (BoardId, &SlotData<'_>),
-    log: &[LoggedOperation<'_>],
-) -> Vec<(BoardId, Vec<u8>)> {
-    let mut log = SharedLog::new(log, merged.incarnation);
-    // A late separation of this slot must choose the same values.
-    log.trace_paths();
-    let mut tasks = log.list_arrived_tasks(board);
-    let (Some(kept), Some(winner)) = (log.find_kept_origin(board), merged.location()) else {
-        return Vec::new();
+/// Whether the change of `slot` on `board`, from `earlier` to `boards`, may have mixed up two tasks without a birth.
+pub fn may_need_separation(boards: &BoardMap, earlier: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+    let key = slot.key();
+    if !key.birth.is_from_earlier_release()
+        || key.id.is_empty()
+        || slot.shown_kind() == Some(ItemKind::Supply)
+    {
+        return false;
+    }
+    let is_marked = |slot: &SlotData<'_>| slot.has_merged_items() || slot.content.has_shared_mark();
+    let data = slot.parse();
+    let is_only_edited = || {
+        let previous = earlier.get(&board).and_then(|state| state.get_slot_by_key(key)).map(Slot::parse);
+        slot.is_located()
+            && previous.is_some_and(|previous| {
+                previous.locations == data.locations
+                    && previous.tallies.task_balance == data.tallies.task_balance
+            })
     };
-    tasks.remove(&kept);
-    // The later arrival gets the suffix, so `merged` keeps the id that clients know.
-    let arrival = Address { stamp: Stamp(winner.stamp.0.saturating_add(1)), board };
-    let tasks =
-        tasks.into_iter().map(|(origin, created)| MergedTask { origin, created, arrival, separated: None });
-    separate_tasks(boards, merged.key(), &log, Some((board, merged, kept)), &Vec::from_iter(tasks))
+    // For all slots at once, one search of the log is cheaper than a search of all boards for each.
+    (may_be_shared(board, &data)
+        && !is_only_edited()
+        && (earlier.is_empty() || may_have_namesake(boards, key.id) || may_have_namesake(earlier, key.id)))
+        || is_marked(&data)
+        || (!slot.is_located()
+            && !earlier.is_empty()
+            && RepairScope::new(boards, [board].into_iter(), key)
+                .slots()
+                .iter()
+                .any(|(_, slot)| is_marked(slot)))
 }
 
-/// The slices that give each of `tasks` with the old `key` its slot and its values. `kept` is the board and the slot that
-/// have that key, unless it is deleted, and the origin whose values stay there.
-pub(super) fn separate_tasks(
+/// Whether a task has reached `slot` on `board` twice, or concurrent operations have.
+fn may_be_shared(board: BoardId, slot: &SlotData<'_>) -> bool {
+    if slot.is_located(board) {
+        return slot.tallies.task_balance != 1 || slot.locations.len() > 1;
+    }
+    // A repair settles the key of the arrival, or links a deleted slot to the others.
+    slot.tallies.task_balance != 0
+        || slot.find_arrival(board).is_none_or(|key| key.has_lost())
+        || slot.locations.len() > 2
+}
+
+/// Whether `boards` have not exactly one task without a birth with `id`, or have a delete that can hide a second.
+fn may_have_namesake(boards: &BoardMap, id: &[u8]) -> bool {
+    let key = ItemKey { id, birth: Birth::Unknown };
+    let slots = Vec::from_iter(boards.values().filter_map(|state| state.get_slot_by_key(key)));
+    slots.iter().map(|slot| slot.tallies().task_balance).sum::<i64>() != 1
+        || slots.iter().filter(|slot| slot.is_located()).count() != 1
+        || slots.iter().any(|slot| slot.parse().locations.iter().any(|key| key.board.is_none()))
+}
+
+/// The slices of the next entry that the tasks need which have shared a slot with that of `key` on `board`. `log` must have
+/// every operation on its id in the causal past of `boards`. For an entry and some earlier ones, `select_unseen` returns
+/// those outside its causal past, if it knows them.
+pub fn build_separation<'l, 'a: 'l, E>(
     boards: &BoardMap,
-    key: ItemKey<'_>,
-    log: &SharedLog<'_, '_>,
-    kept: Option<(BoardId, &SlotData<'_>, BoardId)>,
-    tasks: &[MergedTask],
-) -> Vec<(BoardId, Vec<u8>)> {
-    // An edit that can be on several tasks goes to the one that had the key last.
-    let find_owner = |origins: &[Option<BoardId>]| match kept {
-        Some((.., kept)) if origins.is_empty() || origins.contains(&Some(kept)) => Some(kept),
-        Some(_) => find_only_value(origins.iter().copied()).flatten(),
-        None => {
-            let candidates = tasks.iter().filter(|task| origins.contains(&Some(task.origin)));
-            let last =
-                candidates.max_by_key(|task| (task.separated.unwrap_or(Stamp(u64::MAX)), task.created))?;
-            // A task that is not among `tasks` was deleted or succeeded while it had the key.
-            let is_listed = |origin: &Option<BoardId>| tasks.iter().any(|task| Some(task.origin) == *origin);
-            (last.separated.is_none() || origins.iter().all(is_listed)).then_some(last.origin)
-        }
-    };
-    let collect_fields = |origin| log.collect_fields(|origins| find_owner(origins) == Some(origin));
-    let own_fields = kept.map(|(.., origin)| collect_fields(origin)).unwrap_or_default();
-    let marks = Vec::from_iter(tasks.iter().map(|task| format_name(SEPARATED_PREFIX, task.origin)));
-    let get_old_slot = |board: BoardId| Some(boards.get(&board)?.get_slot_by_key(key)?.parse());
-    let (mut old_fields, mut operations) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
-    for (&MergedTask { origin, created, arrival, .. }, mark) in tasks.iter().zip(&marks) {
-        let (board, mut task) = log.find_separated(boards, key, origin).unwrap_or_else(|| {
-            let birth = get_separated_birth(arrival.board, origin);
-            (arrival.board, SlotData { id: key.id, birth, ..SlotData::default() })
+    (board, key): (BoardId, ItemKey<'_>),
+    log: impl Iterator<Item = &'l LoggedOperation<'a>>,
+    select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
+) -> Result<Vec<(BoardId, Vec<u8>)>, E> {
+    let Some(mut log) = ConnectedLog::new(log, board, key.birth) else { return Ok(Vec::new()) };
+    if !log.operations.iter().all(|logged| boards.contains_key(&logged.board)) {
+        return Ok(Vec::new());
+    }
+    log.find_unseen(select_unseen)?;
+    let names =
+        BTreeSet::from_iter(log.operations.iter().map(|logged| (logged.operation.birth, logged.board)));
+    let slots = names.into_iter().filter_map(|(birth, board)| {
+        Some(((birth, board), boards.get(&board)?.get_slot_by_key(ItemKey { birth, ..key })?.parse()))
+    });
+    let operations = log.trace_tasks().and_then(|tasks| correct_slots(key.id, &tasks, &slots.collect()));
+    let operations = operations.into_iter().flatten().map(|((_, board), operation)| (board, operation));
+    Ok(collect_slices(&Vec::from_iter(operations)))
+}
+
+/// The operations that leave each of `tasks` with `id` one copy among `slots`, or none if it is deleted.
+fn correct_slots(id: &[u8], tasks: &TaskHistories<'_>, slots: &Slots<'_>) -> Option<Operations> {
+    let births = assign_births(tasks, slots);
+    let mut operations = Operations::new();
+    for (&(birth, board), copy) in slots.iter().filter(|((_, board), slot)| slot.is_located(*board)) {
+        let is_assigned = births.iter().any(|(origin, other)| {
+            *other == birth && (birth != Birth::Unknown || tasks[origin].is_located(board))
         });
-        task.content.created = task.content.created.max(created);
-        let mut content = Content::default();
-        for (name, field) in collect_fields(origin) {
-            if task.content.get_stamp(name) < Some(field.stamp) {
-                content.fields.push(StampedField { arrival: Stamp(0), ..field });
-            }
-            let Some((board, merged, _)) = kept else { continue };
-            let value = own_fields.get(name).map_or(ValueRef::Null, |own| own.value);
-            if let Some(shown) =
-                merged.content.get_register(board, name).filter(|shown| shown.value != Some(value))
-            {
-                let correction = StampedField::new(name, Stamp(shown.stamp.0.saturating_add(1)), value);
-                old_fields.entry(board).or_default().insert(name, correction);
-            }
-        }
-        let keys = task.locations.is_empty().then(|| Location::new(Some(board), arrival.stamp));
-        if keys.is_some() || !content.fields.is_empty() {
-            operations.insert(
-                (task.birth, board),
-                task.encode_repair_with_keys(content, keys.into_iter().collect()),
-            );
-        }
-        // A late operation on the task changes the kept slot, or else one on its path.
-        let path = log.list_arrivals().filter(|logged| log.find_origin(logged) == Some(origin));
-        let path = path.map(|logged| logged.board).filter(|_| kept.is_none());
-        for board in path.chain(kept.map(|(board, ..)| board)) {
-            let slot = get_old_slot(board).filter(|slot| kept.is_some() || !slot.is_located(board));
-            if let Some(slot) = slot.filter(|slot| slot.content.get_stamp(mark).is_none()) {
-                let field = StampedField::new(mark, slot.content.created, ValueRef::Null);
-                old_fields.entry(board).or_default().insert(&mark[..], field);
-            }
+        if !is_assigned {
+            operations.insert((birth, board), encode_delete(copy)?);
         }
     }
-    for (board, fields) in old_fields {
-        let content = Content { fields: fields.into_values().collect(), ..Content::default() };
-        operations.extend(get_old_slot(board).map(|slot| ((key.birth, board), slot.encode_repair(content))));
+    // A late operation on a deleted slot changes no copy.
+    for (&name, slot) in
+        slots.iter().filter(|(_, slot)| slot.location().is_some_and(|key| key.board.is_none()))
+    {
+        operations.extend(encode_missing_mark(slot).map(|operation| (name, operation)));
     }
-    collect_slices(&Vec::from_iter(operations.into_iter().map(|((_, board), bytes)| (board, bytes))))
+    for (origin, task) in tasks {
+        let destination = task.find_winner()?.to_address();
+        let Some(&birth) = births.get(origin) else {
+            let Some(Address { mut stamp, board }) = destination else { continue };
+            // The later arrival gets the suffix, so a merged slot keeps the id that clients know.
+            if let Some(merged) = slots.get(&(Birth::Unknown, board)).filter(|slot| slot.has_merged_items()) {
+                stamp = get_next_stamp(merged.location()?.stamp);
+            }
+            let birth = Birth::Task { board, generation: get_separated_generation(*origin) };
+            let mut slot = SlotData { id, birth, ..SlotData::default() };
+            slot.content.created = task.created;
+            let keys = smallvec![Location::new(Some(board), stamp)];
+            operations
+                .insert((birth, board), slot.encode_repair_with_keys(correct_fields(task, &slot), keys));
+            continue;
+        };
+        let own_slots = slots.iter().filter(|((other, _), _)| *other == birth);
+        let winner = own_slots.filter_map(|(_, slot)| slot.location()).max_by_key(Location::rank)?;
+        let board = winner.board.or(birth.board())?;
+        match destination {
+            // The other slots without a birth can be those of other tasks.
+            Some(Address { board: own, .. }) if birth == Birth::Unknown || winner.board == Some(own) => {
+                let copy = slots.get(&(birth, own))?;
+                let content = correct_fields(task, copy);
+                operations.extend(
+                    (!content.fields.is_empty()).then(|| ((birth, own), copy.encode_repair(content))),
+                );
+            }
+            Some(destination) => {
+                let destination =
+                    Address { stamp: destination.stamp.max(get_next_stamp(winner.stamp)), ..destination };
+                let moves = slots.get(&(birth, board))?.encode_late_move(board, destination);
+                operations.extend(moves.into_iter().map(|(board, operation)| ((birth, board), operation)));
+            }
+            None if winner.board.is_some() => {
+                _ = operations.insert((birth, board), encode_delete(slots.get(&(birth, board))?)?)
+            }
+            None => {}
+        }
+    }
+    Some(operations)
+}
+
+/// The birth that stands for each of `tasks`, by origin: a separated one, or else that of a copy on the task's board.
+fn assign_births(tasks: &TaskHistories<'_>, slots: &Slots<'_>) -> BTreeMap<BoardId, Birth> {
+    // Of concurrent separations, the one on the lowest board stays, as of concurrent successions.
+    let find_separated = |&origin: &BoardId| {
+        let generation = get_separated_generation(origin);
+        Some((origin, slots.keys().find(|(birth, _)| birth.generation() == generation)?.0))
+    };
+    let mut births = BTreeMap::from_iter(tasks.keys().filter_map(find_separated));
+    for (&(birth, board), copy) in slots.iter().rev().filter(|((_, board), slot)| slot.is_located(*board)) {
+        let candidates = tasks.iter().filter(|(origin, task)| {
+            !births.contains_key(origin)
+                && task.is_located(board)
+                && (birth == Birth::Unknown || task.successors.contains(&birth))
+        });
+        let origins = select_by_values(tasks, candidates.map(|(origin, _)| *origin).collect(), &copy.content);
+        births.extend(
+            origins.into_iter().max_by_key(|origin| tasks[origin].created).map(|origin| (origin, birth)),
+        );
+    }
+    births
+}
+
+/// The fields that give `copy` the values of `task`, and [`SHARED_FIELD`].
+fn correct_fields<'a>(task: &TaskHistory<'a>, copy: &'a SlotData<'_>) -> Content<'a> {
+    let mut expected = task.collect_fields();
+    for field in &copy.content.fields {
+        expected.entry(field.name).or_insert(StampedField::new(field.name, Stamp(0), ValueRef::Null));
+    }
+    expected.insert(SHARED_FIELD, create_shared_mark(copy));
+    let (mut content, mut length) = (Content::default(), 0);
+    for StampedField { name, mut stamp, value, .. } in expected.into_values() {
+        match copy.content.get_register(BoardId::default(), name) {
+            Some(shown) if shown.value == Some(value) && (shown.stamp >= stamp || name == SHARED_FIELD) => {
+                continue;
+            }
+            Some(shown) => stamp = stamp.max(get_next_stamp(shown.stamp)),
+            None => {}
+        }
+        if length < MAX_CARRIED_LENGTH {
+            let field = StampedField::new(name, stamp, value);
+            length += measure_register(&Register::from_field(field, BoardId::default()));
+            content.fields.push(field);
+        }
+    }
+    content
+}
+
+/// The encoded operation that deletes `copy`, or that first marks it. With a field, a delete would count as a client's.
+fn encode_delete(copy: &SlotData<'_>) -> Option<Vec<u8>> {
+    if let Some(operation) = encode_missing_mark(copy) {
+        return Some(operation);
+    }
+    // A restoration can take a delete with the next stamp for an expiry of release 0.4, and undo it.
+    let stamp = get_next_stamp(get_next_stamp(copy.location()?.stamp));
+    Some(copy.encode_repair_with_keys(Content::default(), smallvec![Location::new(None, stamp)]))
+}
+
+fn encode_missing_mark(slot: &SlotData<'_>) -> Option<Vec<u8>> {
+    let content = Content { fields: smallvec![create_shared_mark(slot)], ..Content::default() };
+    (!slot.content.has_shared_mark()).then(|| slot.encode_repair(content))
+}
+
+fn create_shared_mark(copy: &SlotData<'_>) -> StampedField<'static> {
+    StampedField::new(SHARED_FIELD, copy.content.created, ValueRef::Null)
+}
+
+fn get_next_stamp(stamp: Stamp) -> Stamp {
+    Stamp(stamp.0.saturating_add(1))
 }
 
 impl Content<'_> {
-    /// Whether it has a register with [`SEPARATED_PREFIX`].
-    pub(super) fn has_separation_mark(&self) -> bool {
-        self.registers(BoardId::default()).any(|field| field.name.starts_with(SEPARATED_PREFIX))
+    /// Whether it has the register [`SHARED_FIELD`].
+    pub(super) fn has_shared_mark(&self) -> bool {
+        self.get_stamp(SHARED_FIELD).is_some()
     }
-}
-
-/// The birth that a separation on `board` gives to the task from `origin`.
-fn get_separated_birth(board: BoardId, origin: BoardId) -> Birth {
-    Birth::Task { board, generation: FIRST_SUCCESSOR_GENERATION | compute_hash(&origin) as u32 }
-}
-
-impl<'l, 'a> SharedLog<'l, 'a> {
-    pub fn new(log: &'l [LoggedOperation<'a>], incarnation: Stamp) -> Self {
-        let is_edit = |LoggedOperation { operation, .. }: &&LoggedOperation<'_>| {
-            !operation.effect.is_maintenance()
-                && (operation.incarnation == incarnation || operation.effect.is_delete())
-        };
-        Self { operations: log.iter().filter(is_edit).collect(), traced_origins: BTreeMap::new() }
-    }
-
-    /// Sorts the operations by stamp, and gives each move whose values do not identify its task the origin of the last
-    /// arrival on its source. Returns the arrivals of each origin, unless one has none.
-    pub fn trace_paths(&mut self) -> Option<BTreeMap<BoardId, Vec<&'l LoggedOperation<'a>>>> {
-        self.operations.sort_by_key(|logged| (logged.stamp, is_arrival(logged), logged.board));
-        let mut last_origins = BTreeMap::new();
-        for logged in self.operations.clone() {
-            if let Effect::MoveOut { to, .. } = logged.operation.effect {
-                self.traced_origins
-                    .extend(last_origins.get(&logged.board).map(|origin| ((logged.stamp, to), *origin)));
-            }
-            last_origins.extend(self.find_origin(logged).map(|origin| (logged.board, origin)));
-        }
-        let mut paths = BTreeMap::<BoardId, Vec<_>>::new();
-        for logged in self.list_arrivals() {
-            paths.entry(self.find_origin(logged)?).or_default().push(logged);
-        }
-        Some(paths)
-    }
-
-    fn list_arrivals(&self) -> impl Iterator<Item = &'l LoggedOperation<'a>> {
-        self.operations.iter().copied().filter(|logged| is_arrival(logged))
-    }
-
-    pub fn list_deletes(&self) -> impl Iterator<Item = &'l LoggedOperation<'a>> {
-        self.operations.iter().copied().filter(|logged| logged.operation.effect.is_delete())
-    }
-
-    /// The first slot of the task from `origin` and its board, if that task has been separated from `key`.
-    pub fn find_separated<'b>(
-        &self,
-        boards: &'b BoardMap,
-        key: ItemKey<'_>,
-        origin: BoardId,
-    ) -> Option<(BoardId, SlotData<'b>)> {
-        let slots = self.list_arrivals().filter_map(|&LoggedOperation { board, .. }| {
-            let key = ItemKey { birth: get_separated_birth(board, origin), ..key };
-            Some((board, boards.get(&board)?.get_slot_by_key(key)?))
-        });
-        slots.min_by_key(|(board, _)| *board).map(|(board, slot)| (board, slot.parse()))
-    }
-
-    /// The board of the creates with the stamp `created`, or with any stamp if that is 0, if they are all on one.
-    pub fn find_only_origin(&self, created: Stamp) -> Option<BoardId> {
-        let creates = self.operations.iter().filter(|logged| {
-            matches!(logged.operation.effect, Effect::Create { .. })
-                && [Stamp(0), logged.stamp].contains(&created)
-        });
-        find_only_value(creates.map(|create| create.board))
-    }
-
-    /// Whether every create on `board` and every move to it is known to be of the same task.
-    pub fn has_one_task_on(&self, board: BoardId) -> bool {
-        self.find_only_task(board, Stamp(u64::MAX)).is_some()
-    }
-
-    /// The origin of the creates on `board` and the moves to it up to `max_stamp`, if they are known to be of the same task.
-    pub fn find_only_task(&self, board: BoardId, max_stamp: Stamp) -> Option<BoardId> {
-        let arrivals = self
-            .operations
-            .iter()
-            .filter(|logged| logged.board == board && logged.stamp <= max_stamp && is_arrival(logged));
-        find_only_value(arrivals.map(|logged| self.find_origin(logged))).flatten()
-    }
-
-    /// The task that keeps a merged slot on `board`: the one with the greatest create stamp, which that slot has.
-    pub fn find_kept_origin(&self, board: BoardId) -> Option<BoardId> {
-        let tasks = self.list_arrived_tasks(board).into_iter();
-        tasks.max_by_key(|&(origin, created)| (created, origin)).map(|(origin, _)| origin)
-    }
-
-    /// The origin and the create stamp of each task that has moved to `board` after the last departure and delete there.
-    fn list_arrived_tasks(&self, board: BoardId) -> BTreeMap<BoardId, Stamp> {
-        let operations = self.operations.iter().filter(|logged| logged.board == board);
-        let departures = operations.clone().filter(|LoggedOperation { operation, .. }| {
-            operation.effect.is_delete() || matches!(operation.effect, Effect::MoveOut { .. })
-        });
-        let (departure, mut tasks) = (departures.map(|logged| logged.stamp).max(), BTreeMap::new());
-        for logged in operations.filter(|logged| Some(logged.stamp) > departure) {
-            if let Some(origin) = self.find_origin(logged) {
-                let latest: &mut Stamp = tasks.entry(origin).or_default();
-                *latest = get_create_stamp(logged).max(*latest);
-            }
-        }
-        tasks
-    }
-
-    /// The origin of the task that `logged` creates or brings to its board, if only one create fits its values.
-    pub fn find_origin(&self, logged: &LoggedOperation<'_>) -> Option<BoardId> {
-        let content = match &logged.operation.effect {
-            Effect::Create { .. } => return Some(logged.board),
-            Effect::MoveIn { content } => content,
-            _ => return None,
-        };
-        let creates = self.operations.iter().filter(|create| match &create.operation.effect {
-            Effect::Create { fields, .. } if create.stamp == content.created => fields.iter().all(|field| {
-                content.get_register(logged.board, field.name).is_some_and(|moved| {
-                    moved.stamp != create.stamp || moved.value.is_none_or(|value| value == field.value)
-                })
-            }),
-            _ => false,
-        });
-        let origins = creates.map(|create| create.board);
-        let traced = self.traced_origins.get(&(logged.stamp, logged.board)).copied();
-        // After a separation, the kept task can have the create stamp of the other.
-        let is_kept = |origin: &BoardId| content.get_stamp(&format_name(SEPARATED_PREFIX, *origin)).is_none();
-        let all_creates =
-            self.operations.iter().filter(|create| matches!(create.operation.effect, Effect::Create { .. }));
-        let kept = content.has_separation_mark().then(|| {
-            find_only_value(origins.clone().filter(is_kept))
-                .or_else(|| find_only_value(all_creates.map(|create| create.board).filter(is_kept)))
-                .or(traced.filter(is_kept))
-        });
-        kept.flatten().or_else(|| find_only_value(origins)).or(traced)
-    }
-
-    /// The latest write to each field, of those whose possible origins satisfy `is_selected`. A `set` can be on any task
-    /// that its author may have seen on its board.
-    fn collect_fields(
-        &self,
-        is_selected: impl Fn(&[Option<BoardId>]) -> bool,
-    ) -> BTreeMap<&'a [u8], StampedField<'a>> {
-        let mut arrivals = BTreeMap::<BoardId, Vec<_>>::new();
-        for logged in self.list_arrivals() {
-            arrivals.entry(logged.board).or_default().push((logged, self.find_origin(logged)));
-        }
-        let mut fields = BTreeMap::new();
-        for logged in &self.operations {
-            let earlier = arrivals
-                .get(&logged.board)
-                .into_iter()
-                .flatten()
-                .filter(|(arrival, _)| may_precede(arrival, logged));
-            let origins: Vec<_> = match self.find_origin(logged) {
-                None => earlier.map(|(_, origin)| *origin).collect(),
-                origin => vec![origin],
-            };
-            if is_selected(&origins) {
-                for field in
-                    list_versions(logged).filter(|version| version.is_original).map(|version| version.field)
-                {
-                    let latest = fields.entry(field.name).or_insert(field);
-                    *latest = std::cmp::max_by_key(*latest, field, |field| (field.stamp, field.value));
-                }
-            }
-        }
-        fields
-    }
-}
-
-/// Tells the edits and deletes in `log`, the operations on one key without a birth, which earlier arrivals on their board
-/// their authors had not seen. For the entry of such an operation and those of the arrivals, `select_unseen` returns the ones
-/// that are known to be outside its causal past. It is called only if several tasks have had the key.
-pub fn mark_unseen_arrivals<E>(
-    log: &mut [LoggedOperation<'_>],
-    mut select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Vec<Dot>, E>,
-) -> Result<(), E> {
-    let creates = log.iter().filter(|logged| matches!(logged.operation.effect, Effect::Create { .. }));
-    if find_only_value(creates.map(|create| create.board)).is_some() {
-        return Ok(());
-    }
-    let mut indices = Vec::from_iter(0..log.len());
-    indices.sort_by_key(|&index| log[index].entry.1);
-    for index in indices {
-        let (logged, effect) = (&log[index], &log[index].operation.effect);
-        if !effect.is_delete() && !matches!(effect, Effect::Update { .. }) {
-            continue;
-        }
-        let arrivals = log.iter().filter(|other| is_arrival(other) && may_precede(other, logged));
-        let arrivals = Vec::from_iter(arrivals.map(|arrival| arrival.entry));
-        if arrivals.len() > 1 {
-            let unseen = select_unseen(logged.entry.0, &arrivals)?;
-            if unseen.len() < arrivals.len() {
-                log[index].unseen_arrivals = unseen;
-            }
-        }
-    }
-    Ok(())
-}
-
-/// Whether the author of `logged` may have seen `arrival` on its board.
-pub(super) fn may_precede(arrival: &LoggedOperation<'_>, logged: &LoggedOperation<'_>) -> bool {
-    arrival.board == logged.board
-        && arrival.stamp <= logged.stamp
-        && !logged.unseen_arrivals.contains(&arrival.entry.0)
-}
-
-fn is_arrival(logged: &LoggedOperation<'_>) -> bool {
-    matches!(logged.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. })
-}
-
-/// The stamp of the create of the task that `arrival` brings to its board.
-pub(super) fn get_create_stamp(arrival: &LoggedOperation<'_>) -> Stamp {
-    arrival.operation.effect.content().map_or(arrival.stamp, |content| content.created)
-}
-
-/// The value of `values`, if they are all equal.
-fn find_only_value<T: PartialEq>(mut values: impl Iterator<Item = T>) -> Option<T> {
-    values.next().filter(|first| values.all(|other| other == *first))
 }

@@ -9,9 +9,8 @@ use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
-use super::reserved_names::{SEPARATED_PREFIX, format_name};
 use super::restoration::LoggedOperation;
-use super::separation::SharedLog;
+use super::shared_log::SharedLog;
 use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
@@ -23,6 +22,11 @@ impl Birth {
     /// Whether a create has given a task this birth, and no succession or separation.
     pub(crate) fn is_from_create(self) -> bool {
         matches!(self, Self::Task { generation: ..FIRST_SUCCESSOR_GENERATION, .. })
+    }
+
+    /// Whether it is unknown, or a succession or a separation has given it to a task of unknown birth.
+    pub(crate) fn is_from_earlier_release(self) -> bool {
+        matches!(self, Self::Unknown | Self::Task { generation: FIRST_SUCCESSOR_GENERATION.., .. })
     }
 }
 
@@ -77,9 +81,8 @@ impl<'a> SlotData<'a> {
         if self.content.find_final_delete().is_some_and(|field| field.stamp >= self.content.created) {
             return None;
         }
-        // A separation of the task from the board of `successor` overwrites its values here, each with the next stamp.
-        let is_separated = (successor.birth.board())
-            .is_some_and(|origin| self.content.get_stamp(&format_name(SEPARATED_PREFIX, origin)).is_some());
+        // A separation overwrites the values of another task here, each with the next stamp.
+        let is_separated = self.content.has_shared_mark();
         let (mut content, mut length) = (Content::default(), 0);
         for mut register in self.content.registers(BoardId::default()) {
             let is_held = register.value.is_some() || register.address.board == EXPIRED_BOARD;
@@ -168,7 +171,7 @@ pub(super) fn build_takeover(
 }
 
 /// Whether a delete wins in `slot` on `board`, and is later than every move of a successor that has started there.
-pub(crate) fn may_have_late_delete(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+pub fn may_have_late_delete(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
     find_outdated_successor(boards, board, slot).is_some()
 }
 
@@ -189,7 +192,7 @@ fn find_outdated_successor<'a>(
 /// The slices that give a successor the winning delete of its old task's slot of `key` on `board`, if a client meant that
 /// delete for this task. Successions and repairs write deletes too, which only the log tells apart: `log` has the
 /// operations on `key`, and `namesake_log` the others on its id.
-pub(crate) fn build_late_delete(
+pub fn build_late_delete(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: &[LoggedOperation<'_>],
@@ -222,12 +225,15 @@ impl BoardState {
     /// Whether `slot` is that of a deleted task without a birth that has been separated, or whose successor has a slot
     /// here. The task's new slots report its conflicts.
     pub(super) fn is_succeeded(&self, slot: &Slot) -> bool {
-        slot.key().birth == Birth::Unknown && {
+        slot.key().birth.is_from_earlier_release() && {
             let data = slot.parse();
             let generation = data.get_successor_key(BoardId::default()).birth.generation();
             data.location().is_some_and(|winner| winner.board.is_none())
-                && (data.content.has_separation_mark()
-                    || self.slots_with_id(data.id).any(|other| other.key().birth.generation() == generation))
+                && (data.content.has_shared_mark()
+                    || (data.birth == Birth::Unknown
+                        && self
+                            .slots_with_id(data.id)
+                            .any(|other| other.key().birth.generation() == generation)))
         }
     }
 }

@@ -2,16 +2,16 @@
 //! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
 //! that work for which its boards suffice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
-    build_late_separation, build_orphan_repair, build_proven_takeover, build_restoration,
-    build_value_restoration, can_identify_orphan, has_missing_task, has_separated_task, has_substituted_copy,
-    is_orphan, mark_unseen_arrivals, may_duplicate_successor, may_have_late_delete, may_have_lost_task,
-    needs_restoration, parse_slice, visit_changed_slots,
+    build_orphan_repair, build_proven_takeover, build_restoration, build_separation, build_value_restoration,
+    can_identify_orphan, has_several_origins, has_substituted_copy, is_orphan, may_duplicate_successor,
+    may_have_late_delete, may_have_unmarked_substitute, may_need_separation, needs_restoration, parse_slice,
+    visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
@@ -46,6 +46,8 @@ pub(super) struct RestorationProgress {
 struct LogSearch {
     slots: Vec<SlotKey>,
     scanned: DotSet,
+    /// The entries of `operations` that have a request hash.
+    requests: BTreeSet<Dot>,
     /// For the id of each of `slots`, the operations so far.
     operations: BTreeMap<Vec<u8>, Vec<EncodedOperation>>,
 }
@@ -92,18 +94,23 @@ impl<S: Store> Replica<S> {
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let has_birth = || slot.key().birth != Birth::Unknown;
+            let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
             let needs_log = if self.state.is_archive {
                 (is_orphan && !has_birth())
                     || needs_restoration(&boards, board, slot)
                     || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
-                    || has_separated_task(slot)
-                    // For all slots at once, one search of the log is cheaper than a search of all boards for each.
-                    || (may_have_lost_task(slot) && (earlier.is_empty() || has_missing_task(&boards, slot.key())))
+                    || (has_write_offs && may_have_unmarked_substitute(slot, get_earlier_slot()))
             } else {
                 may_duplicate_successor(&boards, board, slot)
-                    || (has_write_offs && slot.is_pending() && has_birth())
+                    || (has_write_offs
+                        && has_birth()
+                        && (needs_restoration(&boards, board, slot)
+                            || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot))))
             };
-            if needs_log || may_have_late_delete(&boards, board, slot) {
+            if needs_log
+                || may_have_late_delete(&boards, board, slot)
+                || may_need_separation(&boards, &earlier, board, slot)
+            {
                 self.restoration.queued.push(get_slot_key());
             }
             if is_orphan && has_birth() {
@@ -157,25 +164,12 @@ impl<S: Store> Replica<S> {
                 .operations
                 .extend(self.state.list_reopened_items(*board).into_iter().map(|id| (id, Vec::new())));
         }
-        let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
-        let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
-        self.store.scan_entries(&ranges, &mut |entry| {
-            for (board, slice) in entry.slices() {
-                for operation in parse_slice(slice) {
-                    if let Some(operations) = search.operations.get_mut(operation.item) {
-                        operation
-                            .write(&mut operations.push_mut((board, entry.stamp, entry.dot, Vec::new())).3);
-                    }
-                }
-            }
-        })?;
-        search.scanned.insert_all(&ranges.into_iter().collect());
-        if !unscanned.is_subset(&search.scanned) {
+        if !self.continue_search(&mut search)? {
             self.restoration.search = Some(search);
             return Ok(false);
         }
         let is_log_complete = self.is_log_complete();
-        for (id, birth, board) in search.slots {
+        for (id, birth, board) in std::mem::take(&mut search.slots) {
             // An entry that the log lacks may have caused the conflict again.
             if id.is_empty() && !is_log_complete {
                 self.restoration.deferred.push((id, birth, board));
@@ -188,18 +182,8 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             let key = ItemKey { id: &id, birth };
-            let (mut log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
-                .filter_map(|(board, stamp, dot, bytes)| {
-                    Some(LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?).with_dot(*dot))
-                })
-                .partition(|logged| logged.has_key(key));
-            if birth == Birth::Unknown && is_log_complete && self.state.is_archive {
-                let mut remaining_count = MAX_SCANNED_COUNT.into();
-                mark_unseen_arrivals(&mut log, |head, arrivals| {
-                    select_outside_past(&self.store, head, arrivals, &mut remaining_count)
-                        .map(Option::unwrap_or_default)
-                })?;
-            }
+            let (log, namesake_log): (Vec<_>, Vec<_>) =
+                search.list_operations(&id).partition(|logged| logged.has_key(key));
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration =
                     self.build_next_restoration((board, key), &log, &namesake_log, is_log_complete);
@@ -213,11 +197,60 @@ impl<S: Store> Replica<S> {
             }
             if is_log_complete && self.state.is_archive {
                 self.repair_orphan((board, key), &log, now)?;
-            } else if !is_log_complete && birth == Birth::Unknown {
+            } else if !is_log_complete && birth.is_from_earlier_release() {
                 self.restoration.deferred.push((id.clone(), birth, board));
+            }
+            drop((log, namesake_log));
+            if is_log_complete && birth.is_from_earlier_release() {
+                self.separate_tasks((board, key), &mut search, now)?;
             }
         }
         Ok(true)
+    }
+
+    /// Adds some of the visible entries that it lacks to `search`. Returns whether it has them all.
+    fn continue_search(&self, search: &mut LogSearch) -> Result<bool, StoreError> {
+        let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
+        let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
+        self.store.scan_entries(&ranges, &mut |entry| {
+            for (board, slice) in entry.slices() {
+                for operation in parse_slice(slice) {
+                    if let Some(operations) = search.operations.get_mut(operation.item) {
+                        search.requests.extend(entry.request_hash().map(|_| entry.dot));
+                        operation
+                            .write(&mut operations.push_mut((board, entry.stamp, entry.dot, Vec::new())).3);
+                    }
+                }
+            }
+        })?;
+        search.scanned.insert_all(&ranges.into_iter().collect());
+        Ok(unscanned.is_subset(&search.scanned))
+    }
+
+    /// Writes the entries that the tasks need which have shared the slot `target`. `search` must have reached the end of the log.
+    fn separate_tasks(
+        &mut self,
+        target: (BoardId, ItemKey<'_>),
+        search: &mut LogSearch,
+        now: Time,
+    ) -> Result<(), StoreError> {
+        if !has_several_origins(search.list_operations(target.1.id)) {
+            return Ok(());
+        }
+        self.repair_inconsistent_tasks()?;
+        for _ in 0..MAX_RESTORATION_COUNT {
+            while !self.continue_search(search)? {}
+            let (log, mut remaining_count) =
+                (Vec::from_iter(search.list_operations(target.1.id)), MAX_SCANNED_COUNT.into());
+            let mut slices = build_separation(&self.state.boards, target, log.iter(), |head, earlier| {
+                select_outside_past(&self.store, head, earlier, &mut remaining_count)
+            })?;
+            if slices.is_empty() {
+                break;
+            }
+            self.append_restoration(&mut slices, now)?;
+        }
+        Ok(())
     }
 
     /// The next entry that the slot `target` needs. `log` has the operations on its key, and `namesake_log` the others on its id.
@@ -232,14 +265,11 @@ impl<S: Store> Replica<S> {
         let mut restoration = match target.1.birth {
             _ if is_archive => build_restoration(boards, target, log, is_log_complete),
             Birth::Unknown => build_proven_takeover(boards, target, log, is_log_complete),
-            _ => build_value_restoration(boards, target, log),
+            _ if self.state.applied_write_offs.is_empty() => Restoration::default(),
+            _ => build_value_restoration(boards, target, log, is_log_complete),
         };
         if restoration.slices.is_empty() && is_log_complete {
-            restoration.slices = build_late_delete(boards, target, log, namesake_log)
-                .or_else(|| {
-                    is_archive.then(|| build_late_separation(boards, target, log, namesake_log)).flatten()
-                })
-                .unwrap_or_default();
+            restoration.slices = build_late_delete(boards, target, log, namesake_log).unwrap_or_default();
         }
         restoration
     }
@@ -270,6 +300,16 @@ impl<S: Store> Replica<S> {
         self.append_entry(stamp, None, slices)?;
         self.has_unchecked_changes = true;
         self.repair_inconsistent_tasks()
+    }
+}
+
+impl LogSearch {
+    fn list_operations(&self, id: &[u8]) -> impl Iterator<Item = LoggedOperation<'_>> {
+        self.operations[id].iter().filter_map(|(board, stamp, dot, bytes)| {
+            let mut logged = LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?);
+            logged.has_request = self.requests.contains(dot);
+            Some(logged.with_dot(*dot))
+        })
     }
 }
 

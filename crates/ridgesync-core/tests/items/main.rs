@@ -3,6 +3,7 @@
 mod conflicts;
 mod expiry;
 mod formats;
+mod namesake_model;
 mod network;
 mod path_compression;
 mod released_rules;

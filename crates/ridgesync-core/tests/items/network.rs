@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex,
-    Value, build_late_separation, build_repair_with_limit, build_restoration, build_slices, coalesce_entries,
-    collect_slices, compress_paths, has_missing_task, has_separated_task, list_current_conflicts,
-    mark_unseen_arrivals, may_have_lost_task, needs_restoration, parse_slice, validate_slice,
+    Value, build_late_delete, build_repair_with_limit, build_restoration, build_separation, build_slices,
+    coalesce_entries, collect_slices, compress_paths, list_current_conflicts, may_have_late_delete,
+    may_need_separation, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -34,11 +34,15 @@ pub struct Device {
     /// Whether it runs release 0.3, which receives only entries of that release and repairs nothing at once.
     pub is_released: bool,
     pub applied: BTreeSet<usize>,
+    /// Whether it is an archive, or a tablet that knows of none, and so separates tasks.
+    pub has_complete_log: bool,
     is_archive: bool,
     task_index: TaskIndex,
     last_stamp: Stamp,
     /// The size of `applied` when the log was last searched for restorations.
     searched_count: usize,
+    /// The boards when they last needed no restoration.
+    examined_boards: BoardMap,
 }
 
 #[derive(Clone, Debug)]
@@ -59,10 +63,12 @@ impl Network {
             time_s: 1_800_000_000,
             is_released: false,
             applied: BTreeSet::new(),
+            has_complete_log: false,
             is_archive: false,
             task_index: TaskIndex::new(false),
             last_stamp: Stamp(0),
             searched_count: 0,
+            examined_boards: BoardMap::new(),
         });
         Self {
             devices: devices.collect(),
@@ -77,6 +83,7 @@ impl Network {
     pub fn make_archive(&mut self, device: usize) {
         self.devices[device].task_index = TaskIndex::new(true);
         self.devices[device].is_archive = true;
+        self.devices[device].has_complete_log = true;
     }
 
     pub fn upgrade(&mut self, device: usize) {
@@ -275,20 +282,28 @@ impl Network {
         self.append_repair(device, repair);
         let Device { applied, searched_count, .. } = &mut self.devices[device];
         if std::mem::replace(searched_count, applied.len()) != applied.len() {
-            self.append_repair(device, self.build_next_restoration(device));
+            let slices = self.build_next_restoration(device);
+            if slices.is_empty() {
+                self.devices[device].examined_boards = self.devices[device].boards.clone();
+            }
+            self.append_repair(device, slices);
         }
         self.repair_depth -= 1;
     }
 
     fn build_next_restoration(&self, device: usize) -> Slices {
-        let Device { boards, applied, is_archive: true, .. } = &self.devices[device] else {
+        let Device { boards, applied, examined_boards, has_complete_log: true, .. } = &self.devices[device]
+        else {
             return Vec::new();
         };
         let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
         let mut restorations = slots.filter_map(|(board, slot)| {
+            let earlier = examined_boards.get(&board).and_then(|state| state.get_slot_by_key(slot.key()));
             let needs_restoration = needs_restoration(boards, board, slot);
-            let may_lack_task = || may_have_lost_task(slot) && has_missing_task(boards, slot.key());
-            if !(needs_restoration || has_separated_task(slot) || may_lack_task()) {
+            if !(needs_restoration
+                || (earlier != Some(slot) && may_need_separation(boards, examined_boards, board, slot))
+                || may_have_late_delete(boards, board, slot))
+            {
                 return None;
             }
             let (mut log, mut namesake_log) = (Vec::new(), Vec::new());
@@ -303,18 +318,24 @@ impl Network {
                     }
                 }
             }
-            let Ok(()) = mark_unseen_arrivals::<std::convert::Infallible>(&mut log, |head, arrivals| {
+            let select_unseen = |head: Dot, earlier: &[(Dot, Stamp)]| {
                 let past = &self.log[head.sequence as usize].past;
-                Ok(arrivals
-                    .iter()
-                    .map(|(dot, _)| *dot)
-                    .filter(|dot| !past.contains(&(dot.sequence as usize)))
-                    .collect())
-            });
+                let dots = earlier.iter().map(|(dot, _)| *dot);
+                Ok::<_, ()>(Some(dots.filter(|dot| !past.contains(&(dot.sequence as usize))).collect()))
+            };
             let slices =
                 needs_restoration.then(|| build_restoration(boards, (board, slot.key()), &log, true).slices);
             (slices.filter(|slices| !slices.is_empty()))
-                .or_else(|| build_late_separation(boards, (board, slot.key()), &log, &namesake_log))
+                .or_else(|| build_late_delete(boards, (board, slot.key()), &log, &namesake_log))
+                .or_else(|| {
+                    build_separation(
+                        boards,
+                        (board, slot.key()),
+                        log.iter().chain(&namesake_log),
+                        select_unseen,
+                    )
+                    .ok()
+                })
         });
         restorations.find(|slices| !slices.is_empty()).unwrap_or_default()
     }

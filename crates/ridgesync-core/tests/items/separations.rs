@@ -152,3 +152,18 @@ fn the_corrections_of_a_separation_stay_off_the_successor_of_the_separated_task(
     network.commit(3, &[move_task(V, "t", W)]);
     assert_eq!(list_tasks(&mut network), json!([[1, W.0, 1], [2, Y.0, 2]]));
 }
+
+#[test]
+fn a_task_that_release_0_3_has_moved_to_the_former_board_of_its_namesake_gets_its_own_values() {
+    let mut network = create_upgraded_network(&[
+        &[create_task(W, "t", &[("task", 1), ("a", 1)])],
+        &[create_task(X, "t", &[("task", 2), ("a", 2)])],
+    ]);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    network.commit(1, &[move_task(X, "t", Y)]);
+    network.commit(1, &[move_task(Y, "t", Z)]);
+    network.commit(2, &[move_task(W, "t", Y)]);
+    network.deliver_all();
+    (0..4).for_each(|device| network.upgrade(device));
+    assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1], [2, Z.0, 2]]));
+}
