@@ -1,10 +1,11 @@
 """Expected: damage causes a rebuild without an operator, and a write that fits is accepted (S11, S16, B6).
-Open: if the damaged store has another device's unarchived transaction, and no second store fits beside it, the tablet
-keeps it and only reads and uploads until space is freed.
+Candidate: if the damaged store has another device's unarchived transaction, and no second store fits beside it, the
+tablet keeps it and only reads and uploads until space is freed.
 """
 
 import signal
 
+from support.api import read_count
 from support.case import IS_CONTROL, check_condition
 from support.damage import damage_state_row
 from support.fleet import ApiError, Fleet
@@ -33,3 +34,7 @@ try:
 except ApiError as error:
     error_code = error.code
 check_condition(error_code is None, f"after the rebuild a draw is refused with {error_code}")
+tablet.kill()
+complete_meeting(tablet.start(), archive)
+count = read_count(archive, board)
+check_condition(count == (38 if IS_CONTROL else 37), f"the tablet's upload gives the count {count}")

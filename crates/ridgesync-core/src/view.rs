@@ -143,7 +143,9 @@ impl View {
 
     /// Whether an archive is known to have had transactions that this device does not show.
     pub fn lacks_archived_entries(&self) -> bool {
-        self.0.lacks_archived_entries()
+        let state = &self.0;
+        state.lacks_archived_entries()
+            || (state.is_archive && !state.added.recovered_transactions.is_subset(&state.visible))
     }
 
     /// Whether both are the same flushed state.

@@ -28,8 +28,10 @@ pub(crate) struct BoardMirror {
     content: Option<Content>,
     /// See [`BoardMirror::take_due_rewrite`].
     is_rewrite_due: bool,
-    /// The file's length and the number of boards at the last [`BoardMirror::release_space`].
+    /// The file's length in units of `MIN_OBSOLETE_LENGTH`, and the number of boards, at the last [`BoardMirror::release_space`].
     checked_sizes: Option<(u64, usize)>,
+    /// The offset from which all updates have been appended on a full disk.
+    full_disk_offset: Option<u64>,
 }
 
 struct Content {
@@ -54,18 +56,23 @@ pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Resu
 }
 
 impl BoardMirror {
-    /// Nothing is written until [`BoardMirror::maintain_file`].
-    pub(crate) fn new(data_directory: &Path) -> Self {
-        Self {
+    /// Unless the file ends with `view`, nothing is written until [`BoardMirror::maintain_file`].
+    pub(crate) fn open(data_directory: &Path, view: &View) -> Self {
+        let mut mirror = Self {
             path: data_directory.join(FILE_NAME),
             content: None,
             is_rewrite_due: false,
             checked_sizes: None,
-        }
+            full_disk_offset: None,
+        };
+        mirror.content = mirror.open_content(view);
+        mirror
     }
 
     /// Appends the update that leads to `view`.
-    pub(crate) fn append_update(&mut self, view: &View) {
+    pub(crate) fn append_update(&mut self, view: &View, is_disk_full: bool) {
+        let length = self.content.as_ref().map(|content| content.length);
+        self.full_disk_offset = self.full_disk_offset.or(length).filter(|_| is_disk_full);
         let Some(content) = &mut self.content else { return };
         match write_update(&content.file, content.length, view, Some(&content.view)) {
             Ok(length) => {
@@ -100,7 +107,7 @@ impl BoardMirror {
         if view.is_archive() {
             return;
         }
-        self.append_update(view);
+        self.append_update(view, false);
         self.content = self.content.take().or_else(|| self.open_content(view));
         let is_usable = |content: &Content| {
             !content.is_too_long()
@@ -116,12 +123,21 @@ impl BoardMirror {
 
     /// On a full disk, frees the space of the updates that later ones have replaced.
     pub(crate) fn release_space(&mut self, view: &View) {
-        let sizes = Some((self.read_file_length(), view.boards().len()));
+        let sizes = Some((self.read_file_length() / MIN_OBSOLETE_LENGTH, view.boards().len()));
         if std::mem::replace(&mut self.checked_sizes, sizes) != sizes
             && self.has_obsolete_updates(view)
             && let Err(error) = self.rewrite_file(view)
         {
             tracing::warn!(%error, "cannot shorten the board mirror");
+        }
+    }
+
+    /// Frees the space of the updates that were appended on a full disk. No more follow until the file is written anew.
+    pub(crate) fn remove_full_disk_updates(&mut self) {
+        let Some(offset) = self.full_disk_offset.take() else { return };
+        self.content = None;
+        if let Err(error) = open_private_file(&self.path).and_then(|file| file.set_len(offset)) {
+            tracing::warn!(%error, offset, "cannot truncate the board mirror");
         }
     }
 
@@ -137,8 +153,9 @@ impl BoardMirror {
 
     fn open_content(&self, view: &View) -> Option<Content> {
         let bytes = read_intact_content(&self.path).ok()?;
-        let (_, length) =
-            split_records(&bytes).last().filter(|(record, _)| view.ends_board_update(record))?;
+        let (_, length) = split_records(&bytes)
+            .last()
+            .filter(|(record, length)| *length == bytes.len() as u64 && view.ends_board_update(record))?;
         let (_, first_update_length) =
             split_records(&bytes).find(|(record, _)| View::is_update_end(record))?;
         let file = open_private_file(&self.path).ok()?;
@@ -149,12 +166,13 @@ impl BoardMirror {
         let replace_file = |path: &Path| replace_file_with(path, |file| write_update(file, 0, view, None));
         let length = match replace_file(&self.path) {
             Err(error) if is_space_error(&error) && self.has_obsolete_updates(view) => {
-                self.content = None;
+                (self.content, self.full_disk_offset) = (None, None);
                 fs::remove_file(&self.path)?;
                 replace_file(&self.path)?
             }
             result => result?,
         };
+        (self.content, self.full_disk_offset) = (None, None);
         let file = open_private_file(&self.path)?;
         self.content = Some(Content {
             file,

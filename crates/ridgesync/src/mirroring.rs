@@ -81,8 +81,14 @@ pub(crate) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> 
     {
         return Ok(());
     }
-    // Decoding skips the partial record at the start.
     let mut bytes = read_mirror(&store.directory_lock().path)?;
+    // The mirror then has the only durable copy of another device's entry.
+    let is_foreign =
+        |record| matches!(record, MirrorRecord::Entry { dot, .. } if dot.writer.device() != store.device);
+    if store.is_in_memory() && decode_mirror(&bytes).any(is_foreign) {
+        return Ok(());
+    }
+    // Decoding skips the partial record at the start.
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
     bytes.extend(encode_missing_records(&bytes, &DotSet::new(), store, view)?);
     store.replace_mirror(&bytes)

@@ -9,14 +9,15 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ridgesync_core::store::{StoreError, StoreReader, Table};
-use ridgesync_core::{Delivery, Entry, RecoveryState, Replica, ReplicaConfig, Time, View};
+use ridgesync_core::{Delivery, Entry, EntryRef, RecoveryState, Replica, ReplicaConfig, Time, View};
 
 use crate::board_mirror::{self, read_board_mirror};
 use crate::clock::Clock;
 use crate::files::{create_private_directory, remove_temporary_file, sync_parent_directory};
 use crate::mirroring::MirrorContents;
 use crate::store::{
-    DamagedStore, DirectoryLock, MIRROR_FILE_NAME, STORE_DIRECTORY_NAME, is_space_error, read_mirror,
+    DamagedStore, DirectoryLock, MIRROR_FILE_NAME, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror,
+    is_space_error, read_mirror,
 };
 use crate::{DiskStore, Error, Result, read_device_info};
 
@@ -138,19 +139,29 @@ pub(crate) fn rebuild_replica(
         let store = DiskStore::open_locked(lock.clone(), config.device)?;
         Ok::<_, Error>(Recovery::begin(store, config, base, &requests, now)?)
     };
-    let recover_all_entries = |base| -> Result<Replica<DiskStore>> {
-        let mut recovery = begin_recovery(base)?;
+    let begin_recovery_in_memory = || {
+        tracing::warn!("the disk has no space for a new store; the node only reads until it has");
+        remove_store()?;
+        let store = DiskStore::open_in_memory(lock.clone(), config.device, &salvage_path)?;
+        Ok::<_, Error>(Recovery::begin(store, config, base, &requests, now)?)
+    };
+    let recover_all_entries = |mut recovery: Recovery| -> Result<Replica<DiskStore>> {
         // The reported boards and the arrivals describe the state of `last_view`.
         if last_view.is_some() {
             recovery
                 .add_rows(Table::Baselines, borrow_rows(&salvage_rows(&damaged_store, Table::Baselines)?))?;
         }
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
+        recovery.has_all_entries =
+            config.is_archive && damaged_store.has_all_entries(&read_mirror(&lock.path)?);
         Ok(recovery.finish()?)
     };
-    let result = recover_all_entries(base);
+    let result = begin_recovery(base).and_then(recover_all_entries);
     // An archive keeps `salvage` until an operator adds space. A tablet starts with what the mirrors have.
-    let (replica, target_path) = if is_full(&result) && !config.is_archive {
+    if is_full(&result) && config.is_archive {
+        return begin_recovery_in_memory().and_then(recover_all_entries);
+    }
+    let (replica, target_path) = if is_full(&result) {
         tracing::warn!(
             "the disk has no space for two stores; the damaged store's entries follow when it has"
         );
@@ -158,32 +169,31 @@ pub(crate) fn rebuild_replica(
         let mut result = recover(base);
         // Without a save point of its boards a store needs less space, if the log alone gives them again.
         if let Some(view) = last_view.or(mirrored_view.as_ref()).filter(|_| is_full(&result)) {
-            result = recover_all_entries(Base::Store).and_then(|replica| {
-                match view.has_received_since(&replica.view()) {
-                    true => Err(StoreError::Full.into()),
-                    false => Ok(replica),
-                }
+            result = begin_recovery(Base::Store).and_then(recover_all_entries).and_then(|replica| match view
+                .has_received_since(&replica.view())
+            {
+                true => Err(StoreError::Full.into()),
+                false => Ok(replica),
             });
         }
-        // Also returns whether the damaged store has an entry that the device must keep, and that the mirror lacks.
+        // Also returns the records of the entries in `source` that the device must keep, and that the mirror lacks.
         let recover_in_memory = |source: Option<&DamagedStore>| -> Result<_> {
-            tracing::warn!("the disk has no space for a new store; the node only reads until it has");
-            remove_store()?;
-            let store = DiskStore::open_in_memory(lock.clone(), config.device, &salvage_path)?;
-            let mut recovery = Recovery::begin(store, config, base, &requests, now)?;
-            let (view, mut has_needed_entry) = (recovery.replica.view(), false);
+            let mut recovery = begin_recovery_in_memory()?;
+            let (view, mut records) = (recovery.replica.view(), Vec::new());
             if let Some(source) = source {
                 source.scan_entries(|mut entries| {
                     entries.retain(|entry| view.needs_salvaged_entry(entry.as_ref()));
-                    has_needed_entry |= !entries.is_empty();
+                    for EntryRef { dot, stamp, body } in entries.iter().map(Entry::as_ref) {
+                        MirrorRecord::Entry { dot, stamp, body }.encode(&mut records);
+                    }
                     recovery.add_entries(entries)
                 })?;
             }
-            Ok((recovery.finish()?, has_needed_entry))
+            Ok((recovery.finish()?, records))
         };
         if is_full(&result) {
-            let (replica, has_needed_entry) = recover_in_memory(Some(&damaged_store))?;
-            if has_needed_entry || matches!(base, Base::Store) {
+            let (replica, records) = recover_in_memory(Some(&damaged_store))?;
+            if matches!(base, Base::Store) || append_to_mirror(&lock.path, &records).is_err() {
                 return Ok(replica);
             }
         }
@@ -358,6 +368,8 @@ struct Recovery {
     /// What the mirror has of the state, unless the replica continues from [`Base::Running`].
     mirrored_state: Option<RecoveryState>,
     is_from_view: bool,
+    /// Whether this is an archive whose log has lost no entry.
+    has_all_entries: bool,
     batch: Vec<Entry>,
     batch_length: usize,
     now: Time,
@@ -389,8 +401,15 @@ impl Recovery {
             commit_change(&mut replica, |replica| replica.begin_recovery(state, now))?;
         }
         let is_from_view = !matches!(base, Base::Store);
-        let mut recovery =
-            Self { replica, mirrored_state, is_from_view, batch: Vec::new(), batch_length: 0, now };
+        let mut recovery = Self {
+            replica,
+            mirrored_state,
+            is_from_view,
+            has_all_entries: false,
+            batch: Vec::new(),
+            batch_length: 0,
+            now,
+        };
         let entries = mirror.copy_entries();
         // The mirror can lack the last commit of the damaged store.
         let mut requests = mirror.requests;
@@ -439,7 +458,9 @@ impl Recovery {
             if self.is_from_view {
                 replica.finish_recovery(None, self.now)?;
             }
-            self.mirrored_state.iter().try_for_each(|state| replica.finish_recovery(Some(state), self.now))
+            let Some(state) = &self.mirrored_state else { return Ok(()) };
+            replica.finish_recovery(Some(state), self.now)?;
+            if self.has_all_entries { replica.restore_empty_boards(state) } else { Ok(()) }
         })?;
         self.replica.store().end_recovery();
         Ok(self.replica)

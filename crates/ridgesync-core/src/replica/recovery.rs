@@ -64,6 +64,15 @@ impl<S: Store> Replica<S> {
         })
     }
 
+    /// After [`Replica::finish_recovery`] on an archive that has lost no entry, stages the boards of `copy` that have none.
+    pub fn restore_empty_boards(&mut self, copy: &RecoveryState) -> Result<(), StoreError> {
+        self.run_staged(|replica| {
+            let boards = copy.directory.difference(&replica.state.active);
+            replica.restore_names(copy, &boards)?;
+            if boards.is_empty() { Ok(()) } else { replica.record(Event::BoardsCreated(boards)) }
+        })
+    }
+
     /// No peer may have a board that this device created. It starts empty if no visible entry can touch it, and its
     /// entries are then applied again.
     fn restore_created_boards(&mut self, copy: &RecoveryState) -> Result<(), StoreError> {

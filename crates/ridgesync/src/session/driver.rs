@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, DeviceId, Download, Notice, PendingWork, Progress, SessionError, Work};
+use ridgesync_core::{Delivery, Download, PendingWork, Progress, SessionError, SignedNotice, Work};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -76,17 +76,12 @@ async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
     let _ = host.writer.ingest(deliveries, None).await;
 }
 
-fn list_revoked_devices(deliveries: &[Delivery]) -> Vec<DeviceId> {
-    let notices = deliveries.iter().flat_map(|delivery| match delivery {
-        Delivery::Notices(notices) => &notices[..],
-        _ => &[],
+fn list_notices(deliveries: &[Delivery]) -> Vec<SignedNotice> {
+    let lists = deliveries.iter().filter_map(|delivery| match delivery {
+        Delivery::Notices(notices) => Some(notices),
+        _ => None,
     });
-    notices
-        .filter_map(|signed| match signed.notice {
-            Notice::Revocation { device } => Some(device),
-            Notice::WriteOff { .. } => None,
-        })
-        .collect()
+    lists.flatten().cloned().collect()
 }
 
 /// An `Err` holds the failure that ends the session.
@@ -229,10 +224,10 @@ impl<'a> Driver<'a> {
                 && !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
             // An upload starts with a cached value, and must go on although the disk is full.
             let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
-            let revoked_devices = list_revoked_devices(&deliveries);
+            let notices = list_notices(&deliveries);
             let result = host.writer.ingest(deliveries, Some(generation)).await;
             if result.is_err() {
-                revoked_devices.into_iter().for_each(|device| host.writer.unsaved_revocations.insert(device));
+                notices.iter().for_each(|signed| host.writer.unsaved_revocations.insert(signed));
             }
             match result {
                 Err(Error::Store(StoreError::Full)) if !is_optional && can_serve => {

@@ -5,6 +5,7 @@ use std::io::{Read, Seek, SeekFrom};
 use std::path::Path;
 
 use super::database::PAGE_SIZE;
+use crate::identity::has_bad_sector;
 
 /// How often a page must fail to count as bad.
 const ATTEMPT_COUNT: usize = 8;
@@ -19,9 +20,14 @@ pub(super) fn read_intact_pages(path: &Path) -> Option<Vec<u8>> {
     let mut file = File::open(path).ok()?;
     let length = file.metadata().ok()?.len();
     let (bad_pages, mut content) = (find_bad_pages(&file, length), vec![0; length as usize]);
+    // Such a file cannot have mostly readable pages beside a bad one, so another file has to rule out an outage.
+    let is_short_and_bad = length <= 2 * PAGE_SIZE && has_bad_sector(path, path.parent()?);
     for (page, bytes) in (0..).zip(content.chunks_mut(PAGE_SIZE as usize)) {
         if bad_pages.binary_search(&page).is_err() {
-            file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read_exact(bytes)).ok()?;
+            let result = file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read_exact(bytes));
+            if result.is_err() && !is_short_and_bad {
+                return None;
+            }
         }
     }
     Some(content)

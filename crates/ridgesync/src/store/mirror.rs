@@ -29,7 +29,7 @@ const VERIFIED_PART_LENGTH: usize = 64 << 10;
 /// One fact in the mirror.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum MirrorRecord<'a> {
-    /// A whole entry that this device wrote.
+    /// A whole entry that this device wrote, or that a rebuild has kept of a damaged store which it had to delete.
     Entry { dot: Dot, stamp: Stamp, body: &'a [u8] },
     /// A row of the table of request ids.
     Request { key: &'a [u8], value: &'a [u8] },
@@ -68,6 +68,13 @@ pub(crate) fn decode_mirror(mut bytes: &[u8]) -> impl Iterator<Item = MirrorReco
 /// The content of the mirror, which is empty if the file is missing.
 pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> {
     read_intact_content(&data_directory.join(MIRROR_FILE_NAME))
+}
+
+/// Appends and syncs all of the encoded `records`, or none. A store that has the mirror open must be dropped after a success.
+pub(crate) fn append_to_mirror(data_directory: &Path, records: &[u8]) -> io::Result<()> {
+    let mut mirror = Mirror::open(data_directory)?;
+    let result = mirror.write_at_end(records).and_then(|()| mirror.file.sync_data());
+    result.inspect_err(|_| mirror.release_space())
 }
 
 /// The content of `path` with zeros for its bad sectors. It is empty if the file is missing.

@@ -36,7 +36,8 @@ use self::error::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{
-    MIRROR_FILE_NAME, MirrorRecord, MirrorVerifier, decode_mirror, read_intact_content, read_mirror,
+    MIRROR_FILE_NAME, MirrorRecord, MirrorVerifier, append_to_mirror, decode_mirror, read_intact_content,
+    read_mirror,
 };
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
@@ -61,7 +62,7 @@ pub struct DiskStore {
     /// In a cell because a replica lends its store only by shared reference, and the node maintains it.
     writer: RefCell<StoreWriter>,
     reader: DiskReader,
-    device: DeviceId,
+    pub(crate) device: DeviceId,
     has_removed_own_entries: Cell<bool>,
     lock: DirectoryLock,
 }
@@ -232,6 +233,16 @@ impl DiskStore {
     /// Whether the reserve is missing for lack of space.
     pub(crate) fn is_full(&self) -> bool {
         self.writer.borrow().is_full
+    }
+
+    /// Whether [`DiskStore::release_reserve`] has any reserve to give up.
+    pub(crate) fn has_reserve(&self) -> bool {
+        self.writer.borrow().reserve.length > 0
+    }
+
+    /// Whether a rebuild had no disk space for this store.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.writer.borrow().is_in_memory()
     }
 
     /// Gives up the reserve and the write-ahead log's space. Nothing may be staged.

@@ -26,7 +26,7 @@ pub(super) struct FileLengths {
 pub(super) struct Reserve {
     path: PathBuf,
     file: File,
-    length: u64,
+    pub length: u64,
 }
 
 impl Reserve {

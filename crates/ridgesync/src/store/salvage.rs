@@ -16,9 +16,10 @@ use rusqlite::{Connection, OptionalExtension, Row};
 use self::leaf_rows::{LeafRow, list_leaf_rows};
 use self::pages::PageReader;
 use super::bad_sectors::truncate_at_bad_sector;
-use super::block::Block;
+use super::block::{Block, LOG_END, LOG_START};
 use super::database::{build_first_page, connect_salvager, get_blob};
 use super::error::{DiskError, DiskResult};
+use super::mirror::find_commit_count;
 use super::recent::CommitRecord;
 use super::run::decode_run;
 use super::{DATABASE_FILE_NAME, LOG_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
@@ -34,6 +35,8 @@ pub(crate) struct DamagedStore {
     file: File,
     log_path: PathBuf,
     has_bad_sectors: Cell<bool>,
+    /// The number of commits, if the last scan has found every entry of them.
+    intact_commit_count: Cell<Option<u64>>,
 }
 
 impl DamagedStore {
@@ -49,7 +52,13 @@ impl DamagedStore {
         {
             return Err(DiskError::from(error).into());
         }
-        let mut store = Self { connection: None, file, log_path, has_bad_sectors: Cell::new(false) };
+        let mut store = Self {
+            connection: None,
+            file,
+            log_path,
+            has_bad_sectors: Cell::new(false),
+            intact_commit_count: Cell::new(None),
+        };
         store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
         Ok(store)
     }
@@ -60,10 +69,12 @@ impl DamagedStore {
         mut visit: impl FnMut(Vec<Entry>) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let (mut block_ends, mut commit_numbers, mut oldest_number) = (BTreeMap::new(), BTreeSet::new(), 0);
+        let mut are_runs_intact = true;
         let copy_value = |row: &Row<'_>| Ok(get_blob(row, 0)?.to_vec());
         self.scan_rows("block", "blocks", copy_value, |value| {
             let Ok(block) = Block::decode(&value) else { return Ok(()) };
             block_ends.insert(block.start, block.end);
+            are_runs_intact &= block.runs.iter().all(|run| run.verify().is_some());
             visit(list_block_entries(&block).map(EntryRef::to_entry).collect())
         })?;
         self.scan_rows("record", "commits", copy_value, |value| {
@@ -72,6 +83,12 @@ impl DamagedStore {
             oldest_number = oldest_number.max(record.oldest_number);
             visit(copy_commit_entries(&record))
         })?;
+        let commit_count = commit_numbers.last().map(|number| number + 1);
+        self.intact_commit_count.set(commit_count.filter(|&count| {
+            are_runs_intact
+                && commit_numbers.iter().copied().eq(oldest_number..count)
+                && block_ends.keys().chain([&LOG_END]).eq([&LOG_START].into_iter().chain(block_ends.values()))
+        }));
         // Free pages have deleted rows, so only what the tables lack counts.
         let is_lacking = |dot: Dot| block_ends.range(..=dot).next_back().is_none_or(|(_, end)| *end <= dot);
         self.scan_leaves(|row, value| {
@@ -88,6 +105,11 @@ impl DamagedStore {
             };
             entries.filter(|entries| !entries.is_empty()).map_or(Ok(()), &mut visit)
         })
+    }
+
+    /// Whether [`DamagedStore::scan_entries`] has found every entry, up to the last commit that appended to `mirror`.
+    pub(crate) fn has_all_entries(&self, mirror: &[u8]) -> bool {
+        self.intact_commit_count.get().is_some_and(|count| count >= find_commit_count(mirror, 0))
     }
 
     /// Visits the rows on every leaf page, each with its value.

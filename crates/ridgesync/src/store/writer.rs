@@ -1,6 +1,6 @@
 //! The connection that writes: its transaction, and the files that follow each commit.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::path::Path;
 
 use ridgesync_core::store::StoreError;
@@ -20,6 +20,9 @@ use super::{
 use crate::files::{create_private_directory, open_private_file, sync_parent_directory};
 use crate::{Error, Result};
 
+/// An empty file that keeps an inode for the write-ahead log, which SQLite deletes at a stop.
+const SPARE_FILE_NAME: &str = "spare";
+
 const REVOCATION_ATTEMPT_COUNT: usize = 3;
 
 /// More than the rebuild of an empty store writes.
@@ -37,7 +40,7 @@ pub(super) struct StoreWriter {
     pub staged_mirror_records: Vec<u8>,
     pub mirror: Mirror,
     counter: CommitCounter,
-    reserve: Reserve,
+    pub reserve: Reserve,
     /// The length of the database after the last commit and a checkpoint.
     database_length: u64,
     pub is_full: bool,
@@ -99,10 +102,11 @@ impl StoreWriter {
             return Err(DiskError::damaged("the database is empty").into());
         }
         let connect = |log_index| database::connect_writer(&path, &database_file, log_index);
-        let connection = connect(LogIndex::File).or_else(|error| match error.0 {
+        let connection = connect(create_log_files(&directory)).or_else(|error| match error.0 {
             StoreError::Full => connect(LogIndex::Memory),
             _ => Err(error),
         })?;
+        let _ = open_private_file(&directory.join(SPARE_FILE_NAME));
         let format_version = database::read_format_version(&connection)?;
         let contents = match format_version {
             Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
@@ -438,6 +442,20 @@ fn prefix_commit_count(commit_count: u64, records: &[u8]) -> Vec<u8> {
     MirrorRecord::Commit { commit_count }.encode(&mut bytes);
     bytes.extend_from_slice(records);
     bytes
+}
+
+/// Creates the write-ahead log and its index before the first connection, since SQLite does not report a lack of inodes as a
+/// full disk. Returns where the index can be.
+fn create_log_files(directory: &Path) -> LogIndex {
+    let lacks_space = |name: &str| {
+        let path = directory.join(name);
+        !path.exists() && open_private_file(&path).is_err_and(|error| is_space_error(&error))
+    };
+    if lacks_space(LOG_FILE_NAME) {
+        let _ = fs::remove_file(directory.join(SPARE_FILE_NAME));
+        return LogIndex::Memory;
+    }
+    if lacks_space(&format!("{DATABASE_FILE_NAME}-shm")) { LogIndex::Memory } else { LogIndex::File }
 }
 
 /// SQLite holds no lock on the write-ahead log, so closing a second descriptor of it releases none.

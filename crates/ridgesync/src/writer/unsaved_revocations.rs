@@ -1,15 +1,17 @@
 //! The revocations that a session has delivered, and that the store could not take.
 //!
-//! Each is the name of an empty file, which needs no block of a full disk.
+//! Each is the name of an empty file, which needs no block of a full disk. It has the index, and the signed notice in hexadecimal.
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
-use ridgesync_core::DeviceId;
+use ridgesync_core::varint::Reader;
+use ridgesync_core::{DeviceId, Notice, SignedNotice};
 
 use crate::files::{open_private_file, sync_parent_directory};
+use crate::store::{read_checksummed, write_checksummed};
 use crate::{Error, Result};
 
 const FILE_NAME_PREFIX: &str = "revoked-";
@@ -21,11 +23,8 @@ pub(crate) struct UnsavedRevocations {
 
 impl UnsavedRevocations {
     pub(super) fn load(data_directory: &Path) -> Result<Self> {
-        let entries = fs::read_dir(data_directory).and_then(Iterator::collect::<std::io::Result<Vec<_>>>);
-        let devices =
-            entries.map_err(Error::for_path("list", data_directory))?.into_iter().filter_map(|entry| {
-                entry.file_name().to_str()?.strip_prefix(FILE_NAME_PREFIX)?.parse().ok().map(DeviceId)
-            });
+        let names = list_names(data_directory).map_err(Error::for_path("list", data_directory))?;
+        let devices = names.iter().filter_map(|name| name.split('-').next()?.parse().ok().map(DeviceId));
         Ok(Self { data_directory: data_directory.to_owned(), devices: Mutex::new(devices.collect()) })
     }
 
@@ -33,11 +32,31 @@ impl UnsavedRevocations {
         self.devices.lock().contains(&device)
     }
 
-    pub(crate) fn insert(&self, device: DeviceId) {
+    pub(crate) fn insert(&self, signed: &SignedNotice) {
+        let Notice::Revocation { device } = signed.notice else { return };
+        let mut bytes = Vec::new();
+        write_checksummed(&mut bytes, &postcard::to_stdvec(signed).expect("every field has a known length"));
         self.devices.lock().insert(device);
-        let path = self.data_directory.join(format!("{FILE_NAME_PREFIX}{}", device.0));
+        let path = self.data_directory.join(format!("{FILE_NAME_PREFIX}{}-{}", device.0, hex::encode(bytes)));
         if let Err(error) = open_private_file(&path).and_then(|_| sync_parent_directory(&path)) {
             tracing::warn!(%error, device = device.0, "cannot record a revocation; it lasts until the node stops");
         }
     }
+}
+
+/// The signed notices of the revocations that [`UnsavedRevocations::insert`] has recorded in `data_directory`.
+pub(super) fn read_unsaved_notices(data_directory: &Path) -> Vec<SignedNotice> {
+    let decode_notice = |name: String| {
+        let bytes = hex::decode(name.split_once('-')?.1).ok()?;
+        postcard::from_bytes(read_checksummed(&mut Reader::new(&bytes)).ok()?).ok()
+    };
+    list_names(data_directory).into_iter().flatten().filter_map(decode_notice).collect()
+}
+
+/// The file names that start with `FILE_NAME_PREFIX`, without it.
+fn list_names(data_directory: &Path) -> std::io::Result<Vec<String>> {
+    let entries = fs::read_dir(data_directory)?.collect::<std::io::Result<Vec<_>>>()?;
+    let strip_prefix =
+        |entry: &fs::DirEntry| Some(entry.file_name().to_str()?.strip_prefix(FILE_NAME_PREFIX)?.to_owned());
+    Ok(entries.iter().filter_map(strip_prefix).collect())
 }

@@ -81,6 +81,9 @@ impl EventLoop {
         if !self.store().is_full() {
             tracing::warn!("the disk is full; dropping relay data");
         }
+        if !self.store().has_reserve() {
+            self.board_mirror.remove_full_disk_updates();
+        }
         self.store().release_reserve()?;
         self.trim_mirror();
         if self.config.is_archive {

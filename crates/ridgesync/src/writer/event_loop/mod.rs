@@ -16,6 +16,7 @@ use ridgesync_core::{BoardId, Change, Delivery, DeviceId, DotSet, Replica, Repli
 
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
+use super::unsaved_revocations::read_unsaved_notices;
 use crate::board_mirror::BoardMirror;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
@@ -81,7 +82,7 @@ impl EventLoop {
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         // Whatever the first view shows must have its second copy. `run` handles a failure.
         let _ = complete_mirror(replica.store(), &replica.view());
-        let mut board_mirror = BoardMirror::new(&lock.path);
+        let mut board_mirror = BoardMirror::open(&lock.path, &replica.view());
         if !replica.store().is_full() {
             board_mirror.maintain_file(&replica.view());
         }
@@ -123,7 +124,9 @@ impl EventLoop {
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
     pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
-        if let Err(error) = self.complete_mirror().and_then(|()| self.resume_salvage()) {
+        if let Err(error) =
+            self.complete_mirror().and_then(|()| self.save_revocations()).and_then(|()| self.resume_salvage())
+        {
             self.handle_failure(&error)?;
         }
         while !self.is_stopping || !self.local_writes.is_empty() || self.mirror_verifier.is_some() {
@@ -305,6 +308,7 @@ impl EventLoop {
         } else if self.store().is_full() {
             self.store().restore_reserve();
             self.maintain_board_mirror();
+            self.save_revocations()?;
             self.flush()?;
         } else {
             self.store().run_deferred_checkpoint();
@@ -341,6 +345,7 @@ impl EventLoop {
         self.maintain_board_mirror();
         self.trim_mirror();
         self.complete_mirror()?;
+        self.save_revocations()?;
         if let Err(error) = self.resume_salvage() {
             tracing::warn!(%error, "cannot copy the entries of a damaged store");
         }
@@ -365,7 +370,7 @@ impl EventLoop {
         }
     }
 
-    /// On a full disk the board mirror does not grow, and leaves the space to local writes.
+    /// On a full disk the board mirror is written anew only to shorten it.
     fn maintain_board_mirror(&mut self) {
         let view = self.replica().view();
         if self.store().is_full() {
@@ -383,6 +388,20 @@ impl EventLoop {
         });
         self.pending_salvage = salvage;
         result
+    }
+
+    /// Once the disk has space, stores the revocations that failed to be stored, so that sessions pass them on.
+    fn save_revocations(&mut self) -> Result<(), StoreError> {
+        if self.store().is_full() {
+            return Ok(());
+        }
+        let (view, mut notices) = (self.replica().view(), read_unsaved_notices(&self.lock.path));
+        notices.retain(|signed| view.notices().all(|stored| stored.notice != signed.notice));
+        if notices.is_empty() {
+            Ok(())
+        } else {
+            self.ingest(Delivery::Notices(notices)).and_then(|()| self.flush())
+        }
     }
 
     fn save_peer_names(&mut self) -> Result<(), StoreError> {
@@ -410,9 +429,9 @@ impl EventLoop {
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
-        if has_committed && !self.store().is_full() {
+        if has_committed {
             let view = self.replica().view();
-            self.board_mirror.append_update(&view);
+            self.board_mirror.append_update(&view, self.store().is_full());
         }
         let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
         if has_committed || is_full_changed || !self.staged_replies.is_empty() {
