@@ -241,12 +241,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [lost-move-has-no-title](bug-lost-move-has-no-title.md) | U9: a crew whose move lost saw an id instead of the task's title |
 | [acceptance-after-transfer-is-ignored](bug-acceptance-after-transfer-is-ignored.md) | An acceptance of an edit after a closing did not count on the archive |
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
+| [archive-rebuild-forgets-empty-board](bug-archive-rebuild-forgets-empty-board.md) | An archive's rebuild forgot the boards without entries |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
 | [archives-complete-without-history](bug-archives-complete-without-history.md) | A complete meeting of two archives left out the listener's archived transactions |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-link-counts](bug-bad-sector-in-link-counts.md) | A bad sector in the day's link counts made status, export and revoke fail |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
+| [bad-sector-in-small-mirror](bug-bad-sector-in-small-mirror.md) | A bad sector in a short mirror failed meetings |
 | [bad-sector-in-token-blocks-start](bug-bad-sector-in-token-blocks-start.md) | A bad sector in `api-token` failed every start |
 | [blocked-join-hides-gap-of-rebase](bug-blocked-join-hides-gap-of-rebase.md) | A blocked join kept a rebase from asking for a board's history |
 | [board-mirror-fills-disk](bug-board-mirror-fills-disk.md) | The board mirror filled a tablet's disk, and writes were refused for good |
@@ -269,7 +271,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open in part: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
 | [cut-snapshot-blocks-join-from-log](bug-cut-snapshot-blocks-join-from-log.md) | A partial snapshot kept a tablet from joining a board from its log |
-| [damage-on-full-disk-shows-older-state](bug-damage-on-full-disk-shows-older-state.md) | Open: a tablet that is damaged after a full disk can show an older state |
+| [damage-on-full-disk-shows-older-state](bug-damage-on-full-disk-shows-older-state.md) | A tablet that is damaged after a full disk can show an older state |
 | [damaged-authority-enrolls-foreign-device](bug-damaged-authority-enrolls-foreign-device.md) | A damaged `authority.pem` enrolled devices in another fleet |
 | [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
 | [damaged-entry-fails-meeting-report](bug-damaged-entry-fails-meeting-report.md) | A damaged held-back entry turned a finished meeting into `storage_failed` |
@@ -299,6 +301,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [full-disk-never-trims-mirror](bug-full-disk-never-trims-mirror.md) | A tablet whose own writes had filled its disk refused writes for good, also after uploading them |
 | [full-neighborhood-refuses-join](bug-full-neighborhood-refuses-join.md) | A relay that knew 250,000 boards of other tablets could refuse a join request |
 | [full-tablet-cannot-upload](bug-full-tablet-cannot-upload.md) | The saved edits of a tablet with a full disk did not leave it |
+| [full-tablet-never-spreads-revocation](bug-full-tablet-never-spreads-revocation.md) | A revocation that arrived on a full disk was never passed on |
 | [full-tablet-serves-revoked-device](bug-full-tablet-serves-revoked-device.md) | A tablet without free space kept serving a revoked device |
 | [full-tablet-with-new-board-hangs-meeting](bug-full-tablet-with-new-board-hangs-meeting.md) | A meeting with a full tablet hung if the peer asked for its new board |
 | [full-tablets-never-resume-session](bug-full-tablets-never-resume-session.md) | A first fix of uploads from a full disk left the session of two full tablets open forever |
@@ -379,7 +382,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [rebase-omits-gap-of-carried-snapshot](bug-rebase-omits-gap-of-carried-snapshot.md) | A rebase did not ask for the history after a carried snapshot |
 | [rebuild-discards-intact-boards](bug-rebuild-discards-intact-boards.md) | A rebuild discarded boards that the running node had intact |
 | [rebuild-in-memory-never-frees-damaged-store](bug-rebuild-in-memory-never-frees-damaged-store.md) | A rebuild in memory never freed the damaged store |
-| [rebuild-needs-free-space](bug-rebuild-needs-free-space.md) | Open: after damage on a full disk, an archive does not start, and a tablet can refuse writes |
+| [rebuild-needs-free-space](bug-rebuild-needs-free-space.md) | After damage on a full disk, an archive did not start, and a tablet refused writes |
 | [rebuild-without-reserve-deletes-custody](bug-rebuild-without-reserve-deletes-custody.md) | A first fix of rebuilds on a full disk deleted the last copies of entries |
 | [rebuilt-tablet-shows-unlisted-loss](bug-rebuilt-tablet-shows-unlisted-loss.md) | A rebuilt tablet waited for a lost transaction that no archive listed |
 | [recovered-tablet-refuses-writes](bug-recovered-tablet-refuses-writes.md) | A recovered tablet refused all writes, for days or for good |
@@ -437,8 +440,11 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
 | [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
 | [mixed-snapshot-is-never-replaced](bug-mixed-snapshot-is-never-replaced.md) | A relay never replaced a snapshot with pieces from both sides of a gap |
+| [no-start-without-free-inodes](bug-no-start-without-free-inodes.md) | A node did not start without a free inode |
 | [null-filter-matches-count](bug-null-filter-matches-count.md) | `null` in a filter matched a supply that has that count |
+| [rebuilt-archive-dates-older-state](bug-rebuilt-archive-dates-older-state.md) | A rebuilt archive dated its emptied boards as current |
 | [rebuilt-relay-cannot-join](bug-rebuilt-relay-cannot-join.md) | A rebuilt relay joined no board, and its commits were held back |
+| [second-restore-confirms-holder](bug-second-restore-confirms-holder.md) | Open: after two restores, a holder is listed as showing a transaction that it lacks |
 | [slow-clock-dates-download](bug-slow-clock-dates-download.md) | A relay with a slow clock dropped its latest download when the clock was corrected |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |

@@ -9,4 +9,4 @@
 - **Test.** The regression cases `damaged_tablet_on_full_disk`, `tablet_rebuild_on_full_disk`, `damaged_tablet_without_reserve` and `joined_board_on_damaged_full_disk`.
 - **Cost.** Until then, memory for a second copy of the boards, the mirror's entries and the unarchived ones. Not measured.
 
-An archive without space for a second store still needs an operator. Its boards follow only from its whole log, which need not fit in memory.
+An archive [does the same](bug-rebuild-needs-free-space.md) if its whole store fits in memory.

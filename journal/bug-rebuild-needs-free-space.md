@@ -1,4 +1,4 @@
-# Open: after damage on a full disk, an archive does not start, and a tablet can refuse writes
+# After damage on a full disk, an archive did not start, and a tablet refused writes
 
 **Found by** independent model testers of storage, whose [other finds](bug-damaged-tablet-on-full-disk.md) there are fixed.
 
@@ -6,7 +6,10 @@
 
 **Cause.** A rebuild fills a new store beside the damaged one, which can have the last copy of an entry.
 
-**Why it stays.** No code was tried. Freeing the damaged file while it is read is unsafe: its pages are in no order, and a crash or a second full disk would lose the rest. An archive that started with a part of its log would
-still refuse every upload, and its boards need not fit in memory together with that log.
+**Fix.** An archive builds its store in memory, as a tablet does. It answers reads, acknowledges no upload, and moves to the disk once that has space. A tablet appends the entries that it must keep to its mirror, syncs that, and then deletes the damaged store.
 
-**Test.** `damaged_archive_without_space` and `damaged_full_tablet_refuses_writes`, both expected failures.
+**Cost.** Up to 1 GiB of memory on such an archive, which is SQLite's limit. A larger one still does not start.
+
+**Open.** A tablet without space for a copy of those entries still refuses writes. Freeing the damaged file while it is read is unsafe: its pages are in no order, and a crash would lose the rest.
+
+**Test.** `damaged_archive_without_space` and `damaged_full_tablet_refuses_writes`. `damaged_full_tablet_with_large_custody` is an expected failure.
