@@ -401,6 +401,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [repeated-backup-is-nested](bug-repeated-backup-is-nested.md) | A second backup by the manual went inside the first |
 | [repeated-close-is-not-written-back](bug-repeated-close-is-not-written-back.md) | A retried closing of a board undid its reopening |
 | [repeated-field-drops-value](bug-repeated-field-drops-value.md) | Of two values for one field, the command line silently used the last |
+| [precondition-refuses-padded-double](bug-precondition-refuses-padded-double.md) | A precondition on a large double failed as JavaScript writes it |
 | [repeated-field-name-drops-value](bug-repeated-field-name-drops-value.md) | A repeated name in `fields` or `counters` lost one of its values |
 | [repeated-if-drops-condition](bug-repeated-if-drops-condition.md) | Of several conditions on one field, the command line sent only the last |
 | [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |

@@ -38,7 +38,10 @@ impl Precondition {
                 )));
             }
             let (expected, actual) = (expected.as_ref(), shown.fields.get(name));
-            if !are_equal(expected, actual) {
+            let is_padded = expected
+                .zip(actual)
+                .is_some_and(|(expected, actual)| expected.is_padded_form_of(actual.as_ref()));
+            if !are_equal(expected, actual) && !is_padded {
                 let (expected, actual) = (describe_value(expected), describe_value(actual));
                 return Err(ReplicaError::PreconditionFailed(format!(
                     "field {name:?} of item {item:?} on board {board} is {actual}, expected {expected}"

@@ -210,11 +210,15 @@ fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
 /// `2` matches `2.0` and `open` matches `Open`, but `Hùng` does not match `Hưng`. Each of `missing_fields` may match.
 fn passes_filter(slot: &Slot, missing_fields: &[String], filter: &BTreeMap<String, Option<Value>>) -> bool {
     filter.iter().filter(|(name, _)| !missing_fields.contains(name)).all(|(name, expected)| {
-        let expected = SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
+        let expected_key =
+            SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
         let data = slot.parse();
         let count = find_count(&data, name);
         let field = Some(find_field(&data, name)).filter(|value| *value != ValueRef::Null || count.is_none());
-        field.into_iter().chain(count).any(|value| SortKey::new(value, Accents::Keep) == expected)
+        field.into_iter().chain(count).any(|value| {
+            SortKey::new(value, Accents::Keep) == expected_key
+                || expected.as_ref().is_some_and(|expected| expected.is_padded_form_of(value))
+        })
     })
 }
 

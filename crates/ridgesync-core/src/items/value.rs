@@ -38,6 +38,17 @@ pub enum ValueRef<'a> {
 }
 
 impl Value {
+    /// Whether this integer is the double `stored` as JavaScript writes it: its shortest digits, padded with zeros.
+    pub fn is_padded_form_of(&self, stored: ValueRef<'_>) -> bool {
+        let ValueRef::Float(bits) = stored else { return false };
+        let integer = match *self {
+            Self::Int(integer) => i128::from(integer),
+            Self::UInt(integer) => i128::from(integer),
+            _ => return false,
+        };
+        (integer as f64).to_bits() == bits && f64::from_bits(bits).to_string() == integer.to_string()
+    }
+
     /// Borrows the value.
     pub fn as_ref(&self) -> ValueRef<'_> {
         match self {
