@@ -1,5 +1,5 @@
 """Expected: a device never shows one task on two of its boards (I12).
-Open: one move gives a task of 0.3.0 a birth, while concurrent moves take it away and back. Tablets that have heard of
+Before: one move gives a task of 0.3.0 a birth, while concurrent moves take it away and back. Tablets that have heard of
 an archive show both until its repair arrives.
 """
 

@@ -9,7 +9,8 @@ use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
-use super::restoration::LoggedOperation;
+use super::reserved_names::Target;
+use super::restoration::{LoggedOperation, find_copy};
 use super::shared_log::SharedLog;
 use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
@@ -168,6 +169,26 @@ pub(super) fn build_takeover(
     let mut operations = Vec::from_iter(slot.encode_overruling_delete().map(|operation| (board, operation)));
     operations.extend(successor.parse().encode_late_move(board, destination));
     operations
+}
+
+/// The encoded operation, with its board, that withholds the earlier of two copies: that of the old task of `slot` on
+/// `board`, and that of a successor which started there. An archive joins them, or voids it if they are different tasks.
+pub(super) fn withhold_possible_duplicate(
+    boards: &BoardMap,
+    board: BoardId,
+    slot: &Slot,
+) -> Option<(BoardId, Vec<u8>)> {
+    // With a negative balance, `build_succession_repairs` joins them.
+    let data =
+        (slot.key().birth == Birth::Unknown && slot.tallies().task_balance >= 0).then(|| slot.parse())?;
+    let successor = boards[&board].get_slot_by_key(data.get_successor_key(board))?;
+    let mut copies = [find_copy(boards, board, slot.key())?, find_copy(boards, board, successor.key())?];
+    copies.sort_by_key(|(_, copy)| copy.location().map(|key| key.rank()));
+    let [(earlier_board, earlier), later] = &copies;
+    let minimums = earlier.list_missing_minimums(later).filter(|minimum| minimum.target == Target::Location);
+    let minimums = Vec::from_iter(minimums);
+    (!minimums.is_empty() && !earlier.content.contradicts_create(&later.1.content))
+        .then(|| (*earlier_board, earlier.encode_minimums(minimums)))
 }
 
 /// Whether a delete wins in `slot` on `board`, and is later than every move of a successor that has started there.

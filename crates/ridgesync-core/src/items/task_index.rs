@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::succession::build_succession_repairs;
+use super::succession::{build_succession_repairs, withhold_possible_duplicate};
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
@@ -100,6 +100,9 @@ impl TaskIndex {
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
                 self.check_task(boards, changes, &mut inconsistencies);
             }
+        }
+        for &(_, board, slot) in changed.iter().filter(|_| !self.stores_every_board) {
+            inconsistencies.operations.extend(withhold_possible_duplicate(boards, board, slot));
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
         inconsistencies.operations.sort_by(|left, right| get_target(left).cmp(&get_target(right)));
