@@ -88,16 +88,23 @@ pub fn build_separation<'l, 'a: 'l, E>(
     select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, E> {
     let Some(mut log) = ConnectedLog::new(log, board, key.birth) else { return Ok(Vec::new()) };
-    if !log.operations.iter().all(|logged| boards.contains_key(&logged.board)) {
-        return Ok(Vec::new());
-    }
     log.find_unseen(select_unseen)?;
+    let is_stored = |(origin, task): (&BoardId, &TaskHistory<'_>)| {
+        let generation = get_separated_generation(*origin);
+        let separated =
+            log.operations.iter().filter(|logged| logged.operation.birth.generation() == generation);
+        let last_board = task.find_winner().and_then(|winner| winner.board);
+        separated.map(|logged| logged.board).chain(last_board).all(|board| boards.contains_key(&board))
+    };
+    let Some(tasks) = log.trace_tasks().filter(|tasks| tasks.iter().all(is_stored)) else {
+        return Ok(Vec::new());
+    };
     let names =
         BTreeSet::from_iter(log.operations.iter().map(|logged| (logged.operation.birth, logged.board)));
     let slots = names.into_iter().filter_map(|(birth, board)| {
         Some(((birth, board), boards.get(&board)?.get_slot_by_key(ItemKey { birth, ..key })?.parse()))
     });
-    let operations = log.trace_tasks().and_then(|tasks| correct_slots(key.id, &tasks, &slots.collect()));
+    let operations = correct_slots(key.id, &tasks, &slots.collect());
     let operations = operations.into_iter().flatten().map(|((_, board), operation)| (board, operation));
     Ok(collect_slices(&Vec::from_iter(operations)))
 }
