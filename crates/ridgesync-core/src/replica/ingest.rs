@@ -98,7 +98,8 @@ impl<S: Store> Replica<S> {
                 Ok(())
             }
             Delivery::Names(mut names) => {
-                names.retain(|(board, _)| !state.directory.contains(*board));
+                names.iter().try_for_each(|(board, name)| self.replace_first_name(*board, name))?;
+                names.retain(|(board, _)| !self.state.directory.contains(*board));
                 if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
             }
             Delivery::Notices(notices) => {
