@@ -131,12 +131,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | K8: after a restore, a retry overwrote the edits that had followed its first commit |
 | [sequential-moves-merge-namesakes](bug-sequential-moves-merge-namesakes.md) | K9: three sequential moves destroyed a task of 0.3.0 |
 | [substitute-of-0-4-beats-late-edit](bug-substitute-of-0-4-beats-late-edit.md) | The tombstone that 0.4.0 writes for a written-off value beat an edit that arrived later |
+| [succession-of-0-4-beats-later-move](bug-succession-of-0-4-beats-later-move.md) | Open: a device of 0.4.0 lets the succession of a task of 0.3.0 beat a later move |
 | [successor-duplicates-task](bug-successor-duplicates-task.md) | K10: a task of 0.3.0 stayed on two boards for good |
 | [retry-acknowledged-without-sync](bug-retry-acknowledged-without-sync.md) | K11: after a kill, a retry was acknowledged without a sync |
 | [rebuild-discards-intact-entries](bug-rebuild-discards-intact-entries.md) | K12: a rebuild discarded intact entries and reported success |
 | [created-board-joining-after-damage](bug-created-board-joining-after-damage.md) | K13: after damage, a board that the device had created was `joining` on every device |
 | [commit-acknowledged-without-mirror](bug-commit-acknowledged-without-mirror.md) | K14: commits were acknowledged without a durable copy in the mirror |
 | [stale-commit-count-hides-log-damage](bug-stale-commit-count-hides-log-damage.md) | K15: a stale `commit-count` hid damage to the write-ahead log |
+| [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | A task of 0.3.0 showed twice until an archive's repair arrived |
 | [write-off-erases-fields](bug-write-off-erases-fields.md) | K16: the write-off of a move erased the task's other fields |
 | [two-write-offs-erase-fields](bug-two-write-offs-erase-fields.md) | K17: two write-offs erased the fields of a task that neither touched |
 | [write-off-duplicates-task](bug-write-off-duplicates-task.md) | K18: the write-off of a move left its task on two boards |
@@ -466,7 +468,6 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [upgrade-never-heals-behind-courier](bug-upgrade-never-heals-behind-courier.md) | A damaged board was never replaced if its tablet met only a courier |
 | [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | An overdraw that was accepted under 0.4.0 with a slow clock was listed once more |
 | [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
-| [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | Open: a task of 0.3.0 shows twice until an archive's repair arrives |
 | [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
 | [write-back-after-fast-clock](bug-write-back-after-fast-clock.md) | After a write from a fast clock, a write-back beat a later move and edit |

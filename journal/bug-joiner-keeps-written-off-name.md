@@ -6,8 +6,12 @@
 
 **Cause.** The directory and snapshots carry the present name, which the receiver takes for the first.
 
-**Fix.** Open. An attempt let a snapshot without a rename replace the receiver's first name once the fleet had any write-off. It was undone: a tester showed that the snapshot of a holder that had not heard of a rename then reverted the present name on relays, and redirected joins by name. Names in the directory have no stamps that would tell the two apart.
+**Fix.** While a tablet replaces its boards after a write-off, a different name in the snapshot of a board that it shows renamed becomes the first name. That shows only if the rename disappears.
 
-**Test.** `joiner_keeps_written_off_name` is expected to fail. `old_snapshot_reverts_name_on_relay` and `old_snapshot_redirects_join_by_name` show the faults of the attempt.
+An earlier attempt let a snapshot without a rename replace the receiver's first name once the fleet had any write-off. It was undone: a tester showed that the snapshot of a holder that had not heard of a rename then reverted the present name on relays, and redirected joins by name. Names in the directory have no stamps that would tell the two apart.
+
+**Left.** So a tablet that has the name only from the directory keeps it.
+
+**Test.** `joiner_keeps_written_off_name`. `directory_keeps_written_off_name` is expected to fail. `old_snapshot_reverts_name_on_relay` and `old_snapshot_redirects_join_by_name` show the faults of the attempt.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-# Open: a task of 0.3.0 shows twice until an archive's repair arrives
+# A task of 0.3.0 showed twice until an archive's repair arrived
 
 **Found by** the model that fixed the successors.
 
@@ -6,8 +6,8 @@
 
 **Cause.** The old slot then equals one that an unrelated task with the id has reached. Only a complete log tells them apart, which a tablet that knows of an archive does not keep.
 
-**Fix.** None. A tablet that joined the copies without that proof would destroy the unrelated task. Listing one as pending has not been tried.
+**Fix.** Joining the copies without that proof would destroy the unrelated task. A tablet instead lists the copy with the earlier move as pending, unless their creates differ. The archive then joins them, or records that they are different.
 
-**Test.** `upgraded_task_shows_twice_before_repair`, an expected failure.
+**Test.** `upgraded_task_shows_twice_before_repair`.
 
-**Cost.** None.
+**Cost.** One of two tasks that one transaction created with equal values can be pending until then.

@@ -16,9 +16,9 @@ Later fixes cover a [deleted result](bug-successor-deletes-merged-namesake.md), 
 
 [One rule](bug-namesakes-exchange-operations.md) has since replaced these separations. A tablet that knows of no archive applies it too.
 
-**Left.** That tablet must store every board that the tasks have been on.
+**Left.** That tablet must store the last board of each task, and each board of one that is already separated.
 
 **Test.** `upgraded_items_merge`, `upgraded_lost_move_has_no_winner`, `merged_upgraded_tasks_move_on`, `mover_without_either_path_merges_twins`, `successor_beats_later_delete`, and `tests/items/upgrades.rs`.
-`merged_tasks_stay_without_archive` passes, and `merged_tasks_stay_on_partial_holders` is an expected failure.
+Without an archive: `merged_tasks_stay_without_archive` and `merged_tasks_stay_on_partial_holders`.
 
 **Cost.** Not measured.

@@ -1,4 +1,4 @@
-"""Expected: after the write-off of a rename, all holders of the board show the same name (O9, B5). 0.5.0: a
+"""Expected: after the write-off of a rename, all holders of the board show the same name (O9, B5). Before: a
 tablet that first heard of the board after the rename knows no earlier name, and keeps the written-off one.
 """
 

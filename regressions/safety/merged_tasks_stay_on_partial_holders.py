@@ -1,5 +1,5 @@
 """Expected: without an archive too, two tasks with one id survive concurrent moves to one board (B1, I15, G14).
-Open: two of 0.3.0 merge, and no tablet stores every board that they have been on.
+Before: two of 0.3.0 merge, and no tablet stores every board that they have been on.
 """
 
 from support.case import IS_CONTROL, check_condition
