@@ -10,6 +10,6 @@
 
 **Left.** The task stays pending if no tablet stores all those boards, since any of them may still have the value, or if it has no birth.
 
-**Test.** `written_off_value_without_archive` and `late_edit_replaces_substitute_of_tablet`.
+**Test.** `written_off_value_without_archive` and `late_edit_replaces_substitute_of_tablet`. `upgraded_task_waits_for_written_off_value` is an expected failure.
 
 **Cost.** Not measured.
