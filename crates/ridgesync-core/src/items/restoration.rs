@@ -20,7 +20,7 @@ pub struct LoggedOperation<'a> {
     pub(super) board: BoardId,
     /// The stamp that it writes.
     pub(super) stamp: Stamp,
-    pub(super) operation: SliceOperation<'a>,
+    pub(crate) operation: SliceOperation<'a>,
     /// The dot and the stamp of its entry.
     pub(super) entry: (Dot, Stamp),
     /// Whether its entry has a request hash.

@@ -38,6 +38,8 @@ pub(super) struct RestorationProgress {
     queued: Vec<SlotKey>,
     /// The slots to examine again once no entry is missing.
     deferred: Vec<SlotKey>,
+    /// Whether archived entries were not visible at the last examination.
+    was_behind: bool,
     search: Option<LogSearch>,
 }
 
@@ -117,7 +119,9 @@ impl<S: Store> Replica<S> {
                 orphans.push((!slot.is_located(), get_slot_key()));
             }
         });
-        if !self.restoration.deferred.is_empty() && self.is_log_complete() {
+        let is_behind = self.state.lacks_archived_entries();
+        let has_caught_up = std::mem::replace(&mut self.restoration.was_behind, is_behind) && !is_behind;
+        if !self.restoration.deferred.is_empty() && (has_caught_up || self.is_log_complete()) {
             self.restoration.queued.append(&mut self.restoration.deferred);
         }
         // A task that a board shows is linked first, so that it is not created again for an edit on another.
@@ -184,6 +188,8 @@ impl<S: Store> Replica<S> {
             let key = ItemKey { id: &id, birth };
             let (log, namesake_log): (Vec<_>, Vec<_>) =
                 search.list_operations(&id).partition(|logged| logged.has_key(key));
+            let is_log_complete =
+                is_log_complete || self.has_all_operations(key, log.iter().chain(&namesake_log));
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration =
                     self.build_next_restoration((board, key), &log, &namesake_log, is_log_complete);
@@ -280,6 +286,23 @@ impl<S: Store> Replica<S> {
             self.restore_slots(now)?;
         }
         Ok(())
+    }
+
+    /// Whether `log` has as many operations as this archive's slots with the id of `key` have applied, so that no entry which
+    /// damage has destroyed concerns them. A task from before release 0.4 also needs the dependencies of other entries.
+    fn has_all_operations<'l, 'a: 'l>(
+        &self,
+        key: ItemKey<'_>,
+        log: impl Iterator<Item = &'l LoggedOperation<'a>>,
+    ) -> bool {
+        let state = &self.state;
+        let slots = state.boards.values().flat_map(|slots| slots.slots_with_id(key.id));
+        state.is_archive
+            && !(key.birth.is_from_earlier_release()
+                || state.lacks_archived_entries()
+                || state.shows_written_off())
+            && slots.map(|slot| slot.tallies().slice_count).sum::<u64>()
+                == log.filter(|logged| !logged.operation.effect.is_addition()).count() as u64
     }
 
     /// Whether the log has the causal past of all that the boards show. A placeholder has no dependencies, so after a
