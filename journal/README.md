@@ -281,6 +281,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [damaged-report-hides-holder](bug-damaged-report-hides-holder.md) | A damaged row hid a holder until its boards changed |
 | [damaged-root-page-hides-log](bug-damaged-root-page-hides-log.md) | One damaged byte in an interior page discarded an archive's whole log |
 | [damaged-run-blocks-catch-up](bug-damaged-run-blocks-catch-up.md) | A gap in an archive's log stopped every catch-up that crossed it |
+| [damaged-run-keeps-task-pending](bug-damaged-run-keeps-task-pending.md) | One destroyed entry on an archive kept unrelated tasks pending for good |
 | [damaged-tablet-on-full-disk](bug-damaged-tablet-on-full-disk.md) | A damaged tablet without free space did not start |
 | [damaged-token-blocks-start](bug-damaged-token-blocks-start.md) | A damaged `api-token` prevented every start |
 | [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
