@@ -15,7 +15,7 @@ use crate::session::sets::encode_heads;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream, features};
 use crate::state::{Origin, Piece};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, DotSet};
+use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// A run keeps its encoding, so a run of bulk frames ends after this many bytes of slots while the link may be an uplink.
 const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
@@ -65,11 +65,22 @@ impl SnapshotSource {
         };
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
+        // A stale relay can have later snapshots of its own boards. A peer needs those if the shown ones add nothing, or are
+        // behind the snapshots of its other boards.
+        let is_ahead = |cut: &Cut| !cut.intersection(&state.archived).is_subset(&state.visible);
+        let needs_staged = state.has_begun_rebase()
+            && (!adds_entries(&origins[&own_origin_id])
+                || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
         let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
+            let serves_staged = !state.is_archive
+                && (state.shows_written_off() || (is_held && needs_staged))
+                && state.snapshots.get_complete_boards().contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, is_verified) = if state.active.contains(board) || (state.is_archive && is_held) {
+            let (mut pieces, is_verified) = if (state.active.contains(board) && !serves_staged)
+                || (state.is_archive && is_held)
+            {
                 // Until it has new snapshots, a tablet may show the effects of written-off entries.
                 let piece = (!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id));
                 (Vec::from_iter(piece), !state.added.unverified.active.contains(board))
