@@ -13,6 +13,6 @@ after the missing ones, and they give way to those of a later peer. To reject on
 
 In 200 seeds from 30000, the slowest delivery took 12 round trips instead of 38. The 1,000 seeds pass.
 
-**Test.** `a_large_relay_replaces_the_snapshots_that_a_small_one_rejects` in tests/meetings/random_chains.rs.
+**Test.** `a_large_relay_replaces_the_snapshots_that_a_small_one_rejects` in tests/meetings/random_chains.rs. The same commit ends `compacted_relay_delays_snapshots`, a delay of 33 round trips that an independent model tester of the core found. Its cause was not traced.
 
 **Cost.** Each rejection can repeat the carried snapshots, up to 32 MiB, on an uplink. Not measured.

@@ -1,6 +1,6 @@
 """Expected: a tablet gets a crew mate's edit on their common board, although the mate does not carry the tablet's other
 board, on which nothing has changed (B2, B12, R3).
-0.4.0: the mate has the common board only as state, and cannot prove that the omitted transactions left the other alone.
+Open: the mate has the common board only as state, and cannot prove that the omitted transactions left the other alone.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -31,8 +31,6 @@ pub(crate) enum CacheKey {
     LargePiece(DeviceId),
     /// Present if join requests took much of the last meeting with the peer, which was cut. It is the device of the last one.
     JoinRequestCursor(DeviceId),
-    /// The heads of all boards at the latest cut for which an archive has sent them.
-    ArchiveHeads,
     /// The devices whose names this one may ask for.
     UnnamedDevices,
 }

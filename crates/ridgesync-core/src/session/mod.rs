@@ -4,7 +4,6 @@
 //! makes requests, `serve` answers the peer's, and `announce` keeps the peer informed while the link lasts.
 
 mod announce;
-mod archive_heads;
 mod channel;
 mod chunks;
 mod codec;

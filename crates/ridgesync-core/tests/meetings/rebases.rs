@@ -232,31 +232,3 @@ fn a_blocked_join_does_not_keep_a_rebase_from_asking_for_the_history_of_a_board(
     [holder, PEER].into_iter().for_each(|peer| _ = fleet.run_meeting(TABLET, peer, false));
     assert_eq!(['X', 'Y', 'Z'].map(|board| fleet.get_count(TABLET, board)), [Some(1); 3]);
 }
-
-#[test]
-fn a_mate_with_one_board_as_state_serves_a_tablet_only_if_its_other_board_is_unchanged() {
-    for [has_changed, is_relayed, has_later_steps] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0))
-    {
-        let mut fleet = Fleet::new(&["XY", "XY", "", "*"]);
-        fleet.add(TABLET, "Y");
-        fleet.run_meeting(TABLET, ARCHIVE, false);
-        upload_addition(&mut fleet, if has_changed { "XY" } else { "X" });
-        fleet.compact(ARCHIVE);
-        let mut mate = ARCHIVE;
-        for _ in 0..=u8::from(is_relayed) {
-            let source = std::mem::replace(&mut mate, fleet.add_device("X"));
-            fleet.run_meeting(mate, source, true);
-        }
-        if has_later_steps {
-            upload_addition(&mut fleet, "X");
-            fleet.run_meeting(mate, ARCHIVE, false);
-        }
-        fleet.restart(mate);
-        fleet.add(mate, "X");
-        fleet.run_meeting(TABLET, mate, true);
-        let expected = [if has_changed { Some(0) } else { fleet.get_count(mate, 'X') }, Some(1)];
-        assert_eq!(['X', 'Y'].map(|board| fleet.get_count(TABLET, board)), expected);
-        fleet.run_meeting(TABLET, ARCHIVE, false);
-        assert_eq!(fleet.hash_board(TABLET, 'Y'), fleet.hash_board(ARCHIVE, 'Y'));
-    }
-}

@@ -25,7 +25,7 @@ impl HistoryWait {
         };
         if state.volatile.min_coalesced_count.is_some()
             || (config.is_peer_archive || peer.is_gateway || state.is_gateway())
-            || state.active.intersection(&peer.active).is_empty()
+            || !state.active.is_subset(&peer.active)
             || !state.archive_expired.is_subset(&state.visible)
         {
             return false;

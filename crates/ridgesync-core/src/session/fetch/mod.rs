@@ -23,7 +23,7 @@ pub(super) use self::crew::CrewRole;
 use self::final_check::FinalCheck;
 use self::history_wait::HistoryWait;
 use self::needs::{
-    ACTIVE, ARCHIVE_HEADS, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
+    ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
 use self::needs::{RELAY, RENAMES, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
 use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED};
@@ -270,10 +270,9 @@ impl Fetch {
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
-        let has_finished_relay = self.has_finished[RELAY];
+        let takes_renames = inputs.config.requests_renames && !self.has_finished[RELAY];
         let is_allowed = |stream| match stream {
-            RENAMES => inputs.config.requests_renames && !has_finished_relay,
-            ARCHIVE_HEADS => takes_relay_data && (inputs.config.is_peer_archive || !has_finished_relay),
+            RENAMES => takes_renames,
             _ => index != RELAY || takes_relay_data || (stream == NAMES && takes_names),
         };
         // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.

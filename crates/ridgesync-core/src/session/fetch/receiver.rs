@@ -5,8 +5,6 @@ use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
 use crate::codec::decode_dot_set;
-use crate::peer_cache::CacheKey;
-use crate::session::archive_heads::ArchiveHeads;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
@@ -194,9 +192,6 @@ impl OpenStream {
             (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
                 receiver.receive_slots(&frame)?
             }
-            (Response::ArchiveHeads { cut, rows }, Request::ArchiveHeads { .. }, _) => channel
-                .deliveries
-                .push(CacheKey::ArchiveHeads.store_value(&ArchiveHeads { cut: cut.set, rows })),
             (Response::Renames(renames), Request::Renames(_), _) => {
                 let later = renames
                     .into_iter()

@@ -2,12 +2,11 @@
 
 use super::carried_snapshots::request_carried_snapshots;
 use super::needs::{
-    ARCHIVE_HEADS, ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES,
-    Situation, UNARCHIVED,
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, Situation,
+    UNARCHIVED,
 };
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
-use crate::session::archive_heads::request_archive_heads;
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
 use crate::session::wire::{Entries, Inventory, Request, Stream, features};
@@ -42,9 +41,6 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             request_archived_entries(situation, inventory)
         }
         _ if state.is_archive => None,
-        ARCHIVE_HEADS if round.is_due(stream) && situation.open_streams.is_empty() => {
-            request_archive_heads(&situation.inputs, situation.peer, situation.link)
-        }
         REFILL if round.is_due(stream) => {
             let dots = state.neighborhood.collect_refill_dots(config.peer).intersection(&inventory.archived);
             request_undelivered_entries(state, dots)

@@ -22,7 +22,6 @@ use self::shared_transfer::Membership;
 use self::snapshots::{SnapshotSource, remove_cached_piece};
 use self::source::Source;
 use self::transfer::read_entries;
-use super::archive_heads::encode_archive_heads;
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::{choose_split_length, split_response};
 use super::config::SessionError;
@@ -418,10 +417,6 @@ impl Reply {
             Request::Renames(boards) => {
                 self.queue_responses(encode_renames(state, boards), SentCounts::default())
             }
-            &Request::ArchiveHeads { known_dot_count, byte_limit } => self.queue_responses(
-                encode_archive_heads(inputs, known_dot_count, byte_limit),
-                SentCounts::default(),
-            ),
             Request::Names(boards) => {
                 let known = peer.inventory.as_ref().and_then(|inventory| inventory.directory.as_ref());
                 let boards = match (boards, known) {

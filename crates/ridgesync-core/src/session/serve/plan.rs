@@ -6,7 +6,6 @@ use super::backlog::Backlog;
 use super::repairs::RepairShare;
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
-use crate::session::archive_heads::ArchiveHeads;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::history::History;
@@ -33,8 +32,6 @@ pub struct Plan<'a> {
     pub scope: BoardSet,
     /// The dots for which this device has every slice on `scope`.
     pub covered: DotSet,
-    /// Whether this device shows every board of `scope` on which the requester may be behind it.
-    pub shows_changed_boards: bool,
     /// The unarchived entries that the requester has whole, or gets ahead of the response.
     pub peer_whole: DotSet,
     pub repairs: RepairShare,
@@ -76,7 +73,6 @@ impl<'a> Plan<'a> {
             base,
             scope: active.map_or(request.scope.set.clone(), |active| request.scope.union(&active.crew_scope)),
             covered: DotSet::new(),
-            shows_changed_boards: request.scope.is_subset(&state.active),
             peer_whole,
             repairs: RepairShare::default(),
             owed_repairs: &peer.owed_repairs,
@@ -285,7 +281,6 @@ impl<'a> Plan<'a> {
             self.scope = boards;
         }
         self.covered = state.find_servable_dots(&self.scope);
-        self.cover_unchanged_boards();
         // Expired entries are no gap on boards that they do not touch.
         if self.request.purpose == Purpose::Gaps
             && !state.is_archive
@@ -294,32 +289,6 @@ impl<'a> Plan<'a> {
             (self.base, self.target) = (self.request.from.set.clone(), self.request.from.set.clone());
         }
         Ok(())
-    }
-
-    /// Adds to `covered` what [`ArchiveHeads`] say of the boards that this device does not show.
-    fn cover_unchanged_boards(&mut self) {
-        let (state, from) = (self.inputs.state, &self.request.from);
-        if state.is_archive || self.scope.is_subset(&state.active) {
-            return;
-        }
-        let missing = state.find_evictable().difference(&self.request.covered);
-        if missing.is_subset(&self.covered) {
-            return;
-        }
-        let heads = ArchiveHeads::load_heads(&self.inputs);
-        let boards = heads.select_unchanged_boards(&self.scope.difference(&state.active), from);
-        if boards.is_empty() {
-            return;
-        }
-        let omitted = heads.cut.intersection(&state.archived).difference(from);
-        let (covered, others) =
-            (state.find_servable_dots(&boards).union(&omitted), self.scope.difference(&boards));
-        self.shows_changed_boards = missing.is_subset(&covered) && others.is_subset(&state.active);
-        self.covered = if others.is_empty() {
-            covered
-        } else {
-            covered.intersection(&state.find_servable_dots(&others))
-        };
     }
 
     /// The cut below which the requester needs snapshots from this device, or from one that this device meets.
@@ -334,7 +303,7 @@ impl<'a> Plan<'a> {
             || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
         {
             state.expired.to_dots()
-        } else if self.shows_changed_boards {
+        } else if self.scope.is_subset(&state.active) {
             state.find_evictable().to_dots()
         } else {
             state.relay_floor.to_dots()

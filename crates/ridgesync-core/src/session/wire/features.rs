@@ -22,9 +22,6 @@ pub(in crate::session) const REPAIRED_CUTS: u64 = 1 << 10;
 /// The device answers `Request::Renames`.
 pub(in crate::session) const RENAMES: u64 = 1 << 6;
 
-/// The device answers `Request::ArchiveHeads`.
-pub(in crate::session) const ARCHIVE_HEADS: u64 = 1 << 7;
-
 /// The device answers `Message::DeviceNameRequest`.
 pub(in crate::session) const DEVICE_NAMES: u64 = 1 << 8;
 
@@ -36,5 +33,4 @@ pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS
     | COPY_ASSIGNMENTS
     | DIRECTORY_PARTS
     | RENAMES
-    | DEVICE_NAMES
-    | ARCHIVE_HEADS;
+    | DEVICE_NAMES;

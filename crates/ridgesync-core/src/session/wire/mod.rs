@@ -317,11 +317,6 @@ pub(super) enum Request {
     Names(Option<SetRef<BoardSet>>),
     /// Asks for the latest known rename of each of these boards that has one.
     Renames(SetRef<BoardSet>),
-    /// Asks for the heads of all boards at an archive's cut that has more than `known_dot_count` entries.
-    ArchiveHeads {
-        known_dot_count: u64,
-        byte_limit: u64,
-    },
 }
 
 /// Asks for the slices on `scope`, from the cut `from` to the largest cut that the peer covers.
@@ -425,11 +420,6 @@ pub(super) enum Response {
     /// Like `Snapshots`, for those that no tablet or gateway of release 0.4.0 has had. An archive has no others.
     VerifiedSnapshots(SnapshotRun),
     Renames(Vec<(BoardId, Stamp, String)>),
-    /// See [`super::archive_heads::ArchiveHeads`].
-    ArchiveHeads {
-        cut: SetRef<DotSet>,
-        rows: Vec<(BoardId, Vec<u8>)>,
-    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -582,7 +572,6 @@ impl Request {
                 visitor.visit_cut(&mut request.held_cut);
             }
             Self::Entries(request) => visitor.visit_dots(&mut request.dots),
-            Self::ArchiveHeads { .. } => {}
             Self::Renames(boards) => visitor.visit_boards(boards),
             Self::Names(boards) => boards.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
         }
@@ -600,7 +589,7 @@ impl Response {
 
     fn visit_sets(&mut self, visitor: &mut impl SetVisitor) {
         match self {
-            Self::Stale(cut) | Self::ArchiveHeads { cut, .. } => visitor.visit_cut(cut),
+            Self::Stale(cut) => visitor.visit_cut(cut),
             Self::Steps(steps) => {
                 visitor.visit_cut(&mut steps.base);
                 visitor.visit_boards(&mut steps.scope);

@@ -177,8 +177,6 @@ fn list_messages() -> Vec<Message> {
         Message::RelayPaused(true),
         request(Request::Renames(refer(1))),
         respond(Response::Renames(vec![(BoardId(7), Stamp(9), "A".to_owned())])),
-        request(Request::ArchiveHeads { known_dot_count: 9, byte_limit: 2_048 }),
-        respond(Response::ArchiveHeads { cut: refer(1), rows: vec![(BoardId(7), bytes())] }),
         Message::DeviceNameRequest(vec![DeviceId(7)]),
         Message::DeviceNames(vec![(DeviceId(7), "A".to_owned())]),
     ]
