@@ -270,7 +270,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [create-listed-as-lost-move](bug-create-listed-as-lost-move.md) | A concurrent create was listed as a lost move |
-| [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open in part: a crew mate cannot bring a tablet up to date without carrying its other boards |
+| [crew-mate-lacks-unchanged-board](bug-crew-mate-lacks-unchanged-board.md) | Open: a crew mate cannot bring a tablet up to date without carrying its other boards |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
 | [cut-snapshot-blocks-join-from-log](bug-cut-snapshot-blocks-join-from-log.md) | A partial snapshot kept a tablet from joining a board from its log |
 | [damage-on-full-disk-shows-older-state](bug-damage-on-full-disk-shows-older-state.md) | A tablet that is damaged after a full disk can show an older state |
@@ -450,6 +450,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [rebuilt-relay-cannot-join](bug-rebuilt-relay-cannot-join.md) | A rebuilt relay joined no board, and its commits were held back |
 | [second-restore-confirms-holder](bug-second-restore-confirms-holder.md) | Open: after two restores, a holder is listed as showing a transaction that it lacks |
 | [slow-clock-dates-download](bug-slow-clock-dates-download.md) | A relay with a slow clock dropped its latest download when the clock was corrected |
+| [heads-before-write-off-skip-edit](bug-heads-before-write-off-skip-edit.md) | A crew mate that had not heard of a write-off sent half of a transaction |
+| [stale-relay-withholds-shared-board](bug-stale-relay-withholds-shared-board.md) | A stale relay served its own outdated copy of a board instead of the later snapshot that it carried |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |

@@ -50,5 +50,5 @@ final = list_effects(tablet)
 assert list_effects(archive) == [True, True]
 check_condition(
     after_mate[0] == after_mate[1] and all(final),
-    f"the transaction shows on the tablet's boards as {after_mate} after the mate, and {final} after 3 archive meetings",
+    f"the tablet's boards show the transaction as {after_mate} after the mate, and {final} after 3 archive meetings",
 )
