@@ -10,11 +10,13 @@ created a second item or moved a task of 0.3.0, or after a rebuild. The tablet's
 **Fix.** The tablet commits a *marker* for each retry that it finds: an entry without slices, whose request hash derives from the retry's dot. An archive then reads its log for the retry's items, and keeps following them.
 The writes of retries and write-backs are *void*. While a void write wins with another value than the latest other write, the archive writes that value back, with the successor of the void stamp.
 The outcome is thus a function of the log, and a write-back that has beaten a late edit is corrected like a retry. An item that only a retry has created is deleted. A tablet that knows of no archive has a log without gaps, and does the same.
+An upgraded archive searches its log once for the markers that it has stored under 0.4.0 (`upgraded_archive_ignores_retry`).
 
 The copy with the lowest entry stamp counts as the first commit. The retries that share an item stay together if:
 
 - one does not follow its first commit, and it follows a write that the first commit does not beat, or names another birth, or the author's clock was behind a stamp or ran backwards;
 - another transaction names an item that one has created. If that arrives after the item's write-back, the item returns, and those retries count again;
+- a written-off entry hides whether one follows its first commit;
 - another item has taken the freed id, or several items of 0.3.0 have the id and one has moved.
 
 **What remains.** The first condition has no fix. "Request, restore, edit, retry" with a right clock leaves the same entries as "edit, request, restore, retry" with a slow one. The edit must win in the first, and lose in the second by causal order.

@@ -12,7 +12,7 @@ use crate::entry::RequestHash;
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::writes::{RetryLog, list_new_writes};
-use crate::{Dot, DotSet, Entry, Time};
+use crate::{Dot, DotSet, Entry, EntryRef, Time};
 
 /// What this run has read of the log.
 #[derive(Debug, Default)]
@@ -20,6 +20,8 @@ pub(super) struct RetrySearch {
     /// The visible markers and the write-offs under which the rest was computed.
     inputs: [DotSet; 2],
     scanned: DotSet,
+    /// The markers among `scanned`.
+    markers: Vec<Dot>,
     log: RetryLog,
     /// Whether `log` has changed since its write-backs were last built.
     has_changed: bool,
@@ -28,8 +30,7 @@ pub(super) struct RetrySearch {
 impl<S: Store> Replica<S> {
     /// Records the markers among the new `entries`.
     pub(super) fn index_retry_markers(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        let markers = (entries.iter().map(Entry::as_ref))
-            .filter(|entry| entry.request_hash().is_some() && entry.slices().next().is_none());
+        let markers = entries.iter().filter(|entry| is_marker(entry.as_ref()));
         self.record_retry_markers(markers.map(|entry| entry.dot))
     }
 
@@ -66,7 +67,8 @@ impl<S: Store> Replica<S> {
     /// Continues the search of the log, and commits the write-backs that are due at its end. Returns whether there were any.
     pub(super) fn revert_marked_retries(&mut self, now: Time) -> Result<bool, StoreError> {
         let (state, max_count) = (&self.state, self.config.tuning.max_retry_scan_count);
-        if state.added.retry_markers.is_empty()
+        let may_lack_markers = state.added.may_lack_retry_markers;
+        if (state.added.retry_markers.is_empty() && !may_lack_markers)
             || max_count == 0
             || !keeps_whole_log(state)
             || !self.writes_repairs()
@@ -91,15 +93,26 @@ impl<S: Store> Replica<S> {
             },
         };
         let search = self.retry_search.insert(search);
-        if search.log.is_empty() {
+        if search.log.is_empty() && !may_lack_markers {
             return Ok(false);
         }
         let unscanned = self.state.visible.difference(&search.scanned);
         let ranges = unscanned.split_ranges(Dot::default(), max_count).next().unwrap_or_default();
-        self.store
-            .scan_entries(&ranges, &mut |entry| search.has_changed |= search.log.observe_entry(entry))?;
+        self.store.scan_entries(&ranges, &mut |entry| {
+            search.markers.extend(is_marker(entry).then_some(entry.dot));
+            search.has_changed |= search.log.observe_entry(entry);
+        })?;
         search.scanned.insert_all(&ranges.into_iter().collect());
-        if !unscanned.is_subset(&search.scanned) || !std::mem::take(&mut search.has_changed) {
+        if !unscanned.is_subset(&search.scanned) {
+            return Ok(false);
+        }
+        // Two devices that know different markers would undo each other's write-backs without end.
+        let unknown = DotSet::from_iter(search.markers.drain(..)).difference(&search.inputs[0]);
+        if may_lack_markers || !unknown.is_empty() {
+            self.record_retry_markers(unknown.iter())?;
+            return self.record(Event::RetryMarkersSearched).map(|()| true);
+        }
+        if !std::mem::take(&mut search.has_changed) {
             return Ok(false);
         }
         let mut remaining_count = u64::MAX;
@@ -126,6 +139,10 @@ impl<S: Store> Replica<S> {
         }
         Ok(log)
     }
+}
+
+fn is_marker(entry: EntryRef<'_>) -> bool {
+    entry.request_hash().is_some() && entry.slices().next().is_none()
 }
 
 fn keeps_whole_log(state: &State) -> bool {

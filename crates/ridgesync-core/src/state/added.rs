@@ -21,6 +21,8 @@ pub(crate) struct AddedState {
     pub overwrites: imbl::Vector<crate::writes::Overwrite>,
     /// The entries that mark a retry, on a device that keeps its whole log.
     pub retry_markers: crate::DotSet,
+    /// Whether this archive has not yet searched the entries that it stored under an earlier release for those.
+    pub may_lack_retry_markers: bool,
     /// The wall time at which a user joined each board, until its state is known to be no older than that.
     pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
     /// Those of which this device had retained a copy. That copy can be shown, still outdated, at the end of a download.

@@ -138,6 +138,8 @@ pub(crate) enum Event {
     OverwritesChecked,
     /// These entries mark retries.
     RetriesMarked(DotSet),
+    /// `RetriesMarked` has named every marker in the visible cut.
+    RetryMarkersSearched,
     ForeignWritesLearned(super::ForeignWrites),
     FutureAgesRemoved {
         wall_s: u64,
@@ -187,6 +189,7 @@ impl State {
                 }
                 self.mark_all_unverified();
                 self.added.returned_requests = self.select_own_dots(&self.whole);
+                self.added.may_lack_retry_markers = self.is_archive;
                 self.added.saved_format = super::STORE_FORMAT_VERSION;
             }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
@@ -258,6 +261,7 @@ impl State {
             }
             VersionsOverwritten(writes) => self.added.overwrites.extend(writes),
             OverwritesChecked => self.added.overwrites.clear(),
+            RetryMarkersSearched => self.added.may_lack_retry_markers = false,
             RetriesMarked(dots) => _ = self.added.retry_markers.insert_all(&dots),
             RequestsChecked(dots) => {
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
