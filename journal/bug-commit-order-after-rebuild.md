@@ -27,3 +27,8 @@ and an archive refuses writes with `board_joining` until they are all visible. R
 
 Its next commit does not follow an own transaction whose past is lost. The same refusal was tried on tablets, and [undone](bug-recovered-tablet-refuses-writes.md).
 `commit_after_loss_of_board_mirror` is an expected failure.
+
+A second attempt added the recovered transactions to the commit's dependencies, without showing them. That case and 150 seeds of the campaign passed. It was undone, since the tablet's cut is then not closed under
+dependencies, and peers adopt it: a joiner took the tablet's snapshot and showed the commit, although neither device had its past.
+
+No fix keeps all promises on the tablet itself. Its files are the same whether or not the lost past wrote on the board of the new commit. If it did, showing the commit breaks causal order, and refusing or hiding it breaks availability.
