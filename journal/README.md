@@ -474,6 +474,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
 | [write-back-after-fast-clock](bug-write-back-after-fast-clock.md) | After a write from a fast clock, a write-back beat a later move and edit |
+| [write-back-deletes-live-item](bug-write-back-deletes-live-item.md) | An archive's write-back deleted a live item, and many retries slowed the archive |
 | [write-back-duplicates-task](bug-write-back-duplicates-task.md) | The write-back of a retried delete duplicated a task, or undid a later delete |
 | [write-back-loses-edits](bug-write-back-loses-edits.md) | A write-back undid a request, or beat a later edit |
 | [write-back-ties-with-later-edit](bug-write-back-ties-with-later-edit.md) | A write-back tied with the edit that followed its retry |

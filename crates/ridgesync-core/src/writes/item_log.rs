@@ -22,23 +22,14 @@ pub(super) struct LoggedVersion {
 pub(super) struct ItemLog {
     /// The versions of the location (`None`) and of the fields that retries have written.
     pub versions: BTreeMap<Option<Vec<u8>>, BTreeSet<LoggedVersion>>,
-    /// Whether a transaction other than a retry names the item.
-    pub is_used: bool,
     create_count: usize,
     has_moved: bool,
     has_incarnation: bool,
 }
 
 impl ItemLog {
-    /// Adds `operation`, from the slice on `board` of `entry`. `is_void` is set for a retry and for a write-back.
-    pub fn add_operation(
-        &mut self,
-        entry: EntryRef<'_>,
-        board: BoardId,
-        operation: &SliceOperation<'_>,
-        is_void: bool,
-    ) {
-        self.is_used |= !is_void && !operation.effect.is_maintenance();
+    /// Adds `operation`, from the slice on `board` of `entry`.
+    pub fn add_operation(&mut self, entry: EntryRef<'_>, board: BoardId, operation: &SliceOperation<'_>) {
         self.create_count += usize::from(matches!(operation.effect, Effect::Create { .. }));
         self.has_moved |= matches!(operation.effect, Effect::MoveIn { .. } | Effect::MoveOut { .. });
         self.has_incarnation |= operation.incarnation != Stamp(0);
@@ -69,7 +60,7 @@ impl ItemLog {
     pub fn list_versions(
         &self,
         target: &WriteTarget,
-    ) -> impl Iterator<Item = &LoggedVersion> + Clone + use<'_> {
+    ) -> impl DoubleEndedIterator<Item = &LoggedVersion> + use<'_> {
         let board = target.board.filter(|_| !self.has_moved);
         self.versions[&target.field].iter().filter(move |version| board.is_none_or(|id| id == version.board))
     }

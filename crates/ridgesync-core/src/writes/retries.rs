@@ -107,10 +107,6 @@ impl Retries {
             if stamps.last() > Some(&replaced.stamp) {
                 return None;
             }
-            // Only a log without gaps shows that the item is to be deleted.
-            if replaced.value == WrittenValue::Location(None) && replaced.value != written.value {
-                return None;
-            }
             values.extend((replaced.value != written.value).then_some((target, &replaced.value)));
         }
         build_write_back(

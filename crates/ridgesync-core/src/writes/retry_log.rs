@@ -2,6 +2,7 @@
 //!
 //! The writes of retries and of write-backs are *void*. A target needs a write-back while a void write wins with another
 //! value than the latest write that is not void. So a write-back that has beaten a late edit is itself written back.
+//! No write-back deletes an item: a user who has seen it may have edited it, or deleted its other copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,14 +31,15 @@ struct Retry {
     first_stamps: BTreeMap<WriteTarget, Stamp>,
     /// Whether the author's clock also dates the first commit earlier, and was then behind no stamp.
     is_clock_consistent: bool,
-    /// The items that it creates, and that the first commit does not.
-    created_items: Vec<WriteTarget>,
+    /// Whether it creates an item that the first commit does not.
+    has_new_item: bool,
 }
 
 /// For each target that needs a write-back, the void entry that wins and the expected value.
 type Corrections<'a> = BTreeMap<WriteTarget, (Dot, &'a WrittenValue)>;
 
-static DELETED: WrittenValue = WrittenValue::Location(None);
+/// For each target where void writes win, those writes and the latest version that is not void.
+type VoidWinners<'a> = BTreeMap<&'a WriteTarget, (Vec<&'a LoggedVersion>, Option<&'a LoggedVersion>)>;
 
 impl RetryLog {
     /// Adds `retry`, which repeats the request of `first`. Call it before [`RetryLog::observe_entry`].
@@ -55,7 +57,7 @@ impl RetryLog {
             let creates = parse_slice(slice).filter(|other| matches!(other.effect, Effect::Create { .. }));
             created_items.extend(creates.map(|create| WriteTarget::new(board, create.key(), None)));
         }
-        created_items.retain(|item| !first_stamps.contains_key(item));
+        let has_new_item = created_items.iter().any(|item| !first_stamps.contains_key(item));
         let [first_s, retry_s] = [first, retry].map(|entry| find_wall_s(entry.as_ref()));
         self.retries.push(Retry {
             dot: retry.dot,
@@ -63,7 +65,7 @@ impl RetryLog {
             first: (first.dot, first.stamp),
             first_stamps,
             is_clock_consistent: (first.stamp.seconds()..=retry_s).contains(&first_s),
-            created_items: created_items.iter().map(WriteTarget::to_item).collect(),
+            has_new_item,
         });
         self.void_entries.insert(retry.dot, retry.clone());
     }
@@ -83,7 +85,7 @@ impl RetryLog {
                 if entry.request_hash() == Some(WRITE_BACK_HASH) {
                     self.void_entries.entry(entry.dot).or_insert_with(|| entry.to_entry());
                 }
-                log.add_operation(entry, board, &operation, self.void_entries.contains_key(&entry.dot));
+                log.add_operation(entry, board, &operation);
                 is_relevant = true;
             }
         }
@@ -100,18 +102,21 @@ impl RetryLog {
         mut select_outside_past: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
     ) -> Result<Vec<Slices>, E> {
         let mut write_backs = Vec::new();
-        'groups: for group in self.group_retries() {
-            let corrections = self.find_corrections(&group).filter(|corrections| !corrections.is_empty());
-            let Some(slices) = corrections.and_then(|corrections| self.build_slices(boards, &corrections))
-            else {
-                continue;
-            };
-            for retry in group {
-                if !self.is_safe_to_undo(retry, &mut select_outside_past)? {
-                    continue 'groups;
-                }
+        let targets = BTreeSet::from_iter(
+            self.retries.iter().flat_map(|retry| &retry.writes).map(|(target, _)| target),
+        );
+        let winners: VoidWinners<'_> = targets
+            .into_iter()
+            .filter_map(|target| Some((target, self.find_void_winners(target)?)))
+            .collect();
+        for group in self.group_retries(&winners) {
+            let corrections =
+                self.find_corrections(&group, &winners).filter(|corrections| !corrections.is_empty());
+            if let Some(slices) = corrections.and_then(|corrections| self.build_slices(boards, &corrections))
+                && self.is_safe_to_undo(group, &mut select_outside_past)?
+            {
+                write_backs.extend(slices);
             }
-            write_backs.extend(slices);
         }
         Ok(write_backs)
     }
@@ -120,78 +125,75 @@ impl RetryLog {
         &self.items[&target.id][&target.to_item()]
     }
 
-    /// The void writes of `target`, and the versions that are neither those nor copies of them.
-    fn partition_versions(&self, target: &WriteTarget) -> (Vec<&LoggedVersion>, Vec<&LoggedVersion>) {
-        let (void, mut others): (Vec<_>, Vec<_>) = (self.get_log(target).list_versions(target))
-            .partition(|version| version.entry.is_some_and(|(dot, _)| self.void_entries.contains_key(&dot)));
-        others.retain(|other| other.entry.is_some() || void.iter().all(|write| write.stamp != other.stamp));
-        (void, others)
+    fn is_void(&self, version: &LoggedVersion) -> bool {
+        version.entry.is_some_and(|(dot, _)| self.void_entries.contains_key(&dot))
     }
 
-    /// The retries that have created an item, or that have a target where a void write wins, grouped by common items.
-    fn group_retries(&self) -> Vec<Vec<&Retry>> {
-        let has_void_winner = |(target, _): &Write| {
-            let (void, others) = self.partition_versions(target);
-            void.last().map(|write| write.stamp) >= others.last().map(|other| other.stamp)
-        };
+    /// The void writes with the greatest stamp of `target`, if there are any, and the latest version that is neither void
+    /// nor a copy of a void write.
+    fn find_void_winners(
+        &self,
+        target: &WriteTarget,
+    ) -> Option<(Vec<&LoggedVersion>, Option<&LoggedVersion>)> {
+        let mut versions = self.get_log(target).list_versions(target).rev().peekable();
+        let mut winners = Vec::new();
+        while let Some(stamp) = versions.peek().map(|version| version.stamp) {
+            let (void, others): (Vec<_>, Vec<_>) =
+                std::iter::from_fn(|| versions.next_if(|version| version.stamp == stamp))
+                    .partition(|version| self.is_void(version));
+            let latest = others
+                .into_iter()
+                .filter(|other| other.entry.is_some() || void.is_empty())
+                .max_by_key(|version| {
+                    let value = version.value.as_ref();
+                    (version.entry.is_some(), value.and_then(WrittenValue::parse_field), value)
+                });
+            if winners.is_empty() {
+                winners = void;
+            }
+            if latest.is_some() {
+                return (!winners.is_empty()).then_some((winners, latest));
+            }
+        }
+        Some((winners, None))
+    }
+
+    /// The retries that have created an item, or that have a target among `winners`, grouped by common items.
+    fn group_retries(&self, winners: &VoidWinners<'_>) -> Vec<Vec<&Retry>> {
         let mut groups = Vec::<(BTreeSet<_>, Vec<&Retry>)>::new();
         for retry in &self.retries {
-            if retry.created_items.is_empty() && !retry.writes.iter().any(has_void_winner) {
+            if !retry.has_new_item && !retry.writes.iter().any(|(target, _)| winners.contains_key(target)) {
                 continue;
             }
             let items = BTreeSet::from_iter(
                 retry.writes.iter().map(|(target, _)| (&target.id, target.to_item().board)),
             );
             let mut merged = (items.clone(), vec![retry]);
-            for (other_items, others) in groups.extract_if(.., |(other, _)| !other.is_disjoint(&items)) {
-                merged.0.extend(other_items);
-                merged.1.extend(others);
+            for mut group in groups.extract_if(.., |(other, _)| !other.is_disjoint(&items)) {
+                group.0.extend(merged.0);
+                group.1.extend(merged.1);
+                merged = group;
             }
             groups.push(merged);
         }
         groups.into_iter().map(|(_, retries)| retries).collect()
     }
 
-    /// Returns `None` if an expected value is unknown, or if the retries of `group` stay.
-    ///
-    /// They stay if another transaction names an item that they have created. If that transaction arrives after the
-    /// item's write-back, they all count again.
-    fn find_corrections<'a>(&'a self, group: &[&'a Retry]) -> Option<Corrections<'a>> {
-        let created_items = BTreeSet::from_iter(group.iter().flat_map(|retry| &retry.created_items));
-        let used_items = Vec::from_iter(created_items.iter().filter(|item| self.get_log(item).is_used));
-        let is_retry = |write: &&LoggedVersion| {
-            write.entry.is_some_and(|(dot, _)| group.iter().any(|retry| retry.dot == dot))
-        };
-        let has_write_back = |item: &&&WriteTarget| {
-            let (void, _) = self.partition_versions(item);
-            let mut entries = void.iter().filter_map(|write| self.void_entries.get(&write.entry?.0));
-            entries.any(|entry| entry.as_ref().request_hash() == Some(WRITE_BACK_HASH))
-        };
-        if !used_items.is_empty() && !used_items.iter().any(has_write_back) {
+    /// Returns `None` if an expected value is unknown, or if a retry of `group` has created an item.
+    fn find_corrections<'a>(&self, group: &[&Retry], winners: &VoidWinners<'a>) -> Option<Corrections<'a>> {
+        if group.iter().any(|retry| retry.has_new_item) {
             return None;
         }
         let mut corrections = Corrections::new();
         for (target, _) in group.iter().flat_map(|retry| &retry.writes) {
             self.get_log(target).identifies_item(target).then_some(())?;
-            let (void, mut counted) = self.partition_versions(target);
-            counted.extend(void.iter().copied().filter(|write| !used_items.is_empty() && is_retry(write)));
-            let latest = counted.into_iter().max_by_key(|version| {
-                let value = version.value.as_ref();
-                (version.stamp, version.entry.is_some(), value.and_then(WrittenValue::parse_field), value)
-            });
-            let void_stamp = void.last()?.stamp;
-            let expected = match (latest, &target.field, created_items.contains(&target.to_item())) {
-                (Some(version), ..) if version.stamp > void_stamp => continue,
-                (_, None, true) if used_items.is_empty() => &DELETED,
-                (Some(version), ..) => version.value.as_ref()?,
-                (None, Some(_), true) => continue,
-                (None, Some(_), false) => WrittenValue::get_null(),
-                (None, None, _) => return None,
+            let Some((void, latest)) = winners.get(target) else { continue };
+            let expected = match (latest, &target.field) {
+                (Some(version), _) => version.value.as_ref()?,
+                (None, Some(_)) => WrittenValue::get_null(),
+                (None, None) => return None,
             };
-            let winner = void
-                .iter()
-                .rfind(|write| write.stamp == void_stamp && write.value.as_ref() != Some(expected));
-            if let Some(write) = winner {
+            if let Some(write) = void.iter().find(|write| write.value.as_ref() != Some(expected)) {
                 corrections.insert(write.qualify_target(target), (write.entry?.0, expected));
             }
         }
@@ -215,26 +217,59 @@ impl RetryLog {
         write_backs.filter(|write_backs| write_backs.iter().all(|slices| !slices.is_empty()))
     }
 
-    /// Whether the first commit alone beats every write that `retry` follows. Unless one of the two follows the other,
-    /// only the author's clock says which is the retry, and causal order must not depend on that.
+    /// Whether each first commit alone beats every write that its retry in `group` follows. Unless one of the two follows the
+    /// other, only the author's clock says which is the retry, and causal order must not depend on that.
     fn is_safe_to_undo<E>(
         &self,
-        retry: &Retry,
+        mut group: Vec<&Retry>,
         select_outside_past: &mut impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
     ) -> Result<bool, E> {
-        let (mut candidates, mut has_same_targets) = (vec![retry.first], true);
-        for (target, written) in retry.writes.iter().filter(|(target, _)| target.get_name().is_some()) {
-            let Some(&first_stamp) = retry.first_stamps.get(target) else {
-                has_same_targets = false;
-                continue;
+        group.sort_by_key(|retry| retry.dot);
+        for run in group.chunk_by(|left, right| left.dot.writer == right.dot.writer) {
+            // The causal pasts of a writer's first and last retry bound those of the others, which saves most walks.
+            let all =
+                Vec::from_iter(BTreeSet::from_iter(run.iter().flat_map(|retry| self.list_candidates(retry))));
+            let mut select = |retry: &Retry, candidates: &[_]| {
+                select_outside_past(retry.dot, candidates).map(|dots| dots.map(BTreeSet::from_iter))
             };
-            let (_, others) = self.partition_versions(target);
-            let between = others.iter().filter(|other| (first_stamp..written.stamp).contains(&other.stamp));
+            let (Some(outside_first), Some(outside_last)) =
+                (select(run[0], &all)?, select(run[run.len() - 1], &all)?)
+            else {
+                return Ok(false);
+            };
+            for retry in run.iter().filter(|retry| outside_first.contains(&retry.first.0)) {
+                let mut targets = retry
+                    .writes
+                    .iter()
+                    .map(|(target, _)| target)
+                    .filter(|target| target.get_name().is_some());
+                let is_plausible = retry.is_clock_consistent
+                    && targets.all(|target| retry.first_stamps.contains_key(target));
+                let candidates = self.list_candidates(retry);
+                let follows_none =
+                    |outside: &BTreeSet<Dot>| candidates.iter().all(|(dot, _)| outside.contains(dot));
+                let is_safe = (is_plausible && follows_none(&outside_last))
+                    || select(retry, &candidates)?.is_some_and(|outside| {
+                        !outside.contains(&retry.first.0) || (is_plausible && follows_none(&outside))
+                    });
+                if !is_safe {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// The first commit of `retry`, and the entries with a write that is not void and lies between the two.
+    fn list_candidates(&self, retry: &Retry) -> Vec<(Dot, Stamp)> {
+        let mut candidates = vec![retry.first];
+        for (target, written) in retry.writes.iter().filter(|(target, _)| target.get_name().is_some()) {
+            let Some(&first_stamp) = retry.first_stamps.get(target) else { continue };
+            let between = (self.get_log(target).list_versions(target))
+                .filter(|other| (first_stamp..written.stamp).contains(&other.stamp) && !self.is_void(other));
             candidates.extend(between.filter_map(|other| other.entry));
         }
-        let Some(outside) = select_outside_past(retry.dot, &candidates)? else { return Ok(false) };
-        Ok(!outside.contains(&retry.first.0)
-            || (retry.is_clock_consistent && has_same_targets && outside.len() == candidates.len()))
+        candidates
     }
 }
 

@@ -5,13 +5,13 @@ use smallvec::{SmallVec, smallvec};
 use super::{Slices, Version, WriteTarget, WrittenValue};
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{
-    Birth, BoardMap, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, WriteTime,
+    BoardMap, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, WriteTime,
     collect_slices, find_wall_s, parse_slice,
 };
 use crate::{BoardId, EntryRef, Stamp};
 
 /// The slices that replace each write of `entry` for which `get_value` returns a value. Returns `None` if they are too
-/// long, or if `can_return` refuses an item and its board.
+/// long, if an item would be deleted, or if `can_return` refuses an item and its board.
 ///
 /// They keep each item's birth and restamp no other field, so every write that beats `entry` also beats them.
 pub(super) fn build_write_back<'a>(
@@ -27,7 +27,7 @@ pub(super) fn build_write_back<'a>(
             for (target, _) in &writes {
                 match (target.field.as_deref(), get_value(target)) {
                     (_, None) => {}
-                    (None, Some(WrittenValue::Location(location))) => origin = Some(*location),
+                    (None, Some(WrittenValue::Location(location))) => origin = Some((*location)?),
                     (name, Some(value)) => fields.push(Field { name: name?, value: value.parse_field()? }),
                 }
             }
@@ -35,14 +35,7 @@ pub(super) fn build_write_back<'a>(
             let effects = match origin {
                 None if fields.is_empty() => continue,
                 None => vec![(board, Effect::Update { fields, deltas: SmallVec::new() })],
-                // A delete has no fields, so they need a further write-back.
-                Some(None) => {
-                    vec![(
-                        board,
-                        Effect::Delete { is_supply: matches!(operation.birth, Birth::Supply { .. }) },
-                    )]
-                }
-                Some(Some(origin)) if can_return(operation.key(), origin) => {
+                Some(origin) if can_return(operation.key(), origin) => {
                     build_return(board, origin, &fields, stamp)
                 }
                 Some(_) => return None,

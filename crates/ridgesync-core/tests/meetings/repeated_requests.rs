@@ -82,60 +82,66 @@ fn find_outcome(fleet: &mut Fleet, item: &str) -> Option<(char, Value)> {
 
 #[test]
 fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
-    for (kind, status) in [("set", "done"), ("delete", "done"), ("move", "open")] {
-        let (mut fleet, backup) = create_fleet();
-        let (request, edit) = match kind {
-            "move" => (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'X')),
-            "delete" => (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "done")),
-            _ => (build_set(&fleet, "t", "started"), build_set(&fleet, "t", "done")),
-        };
-        for (device, operations) in [(TABLET, &request), (MATE, &edit)] {
-            commit_request(&mut fleet, device, operations, "request");
-            fleet.meet_all();
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        for (kind, status) in [("set", "done"), ("delete", "done"), ("move", "open")] {
+            let (mut fleet, backup) = create_fleet();
+            let (request, edit) = match kind {
+                "move" => (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'X')),
+                "delete" => (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "done")),
+                _ => (build_set(&fleet, "t", "started"), build_set(&fleet, "t", "done")),
+            };
+            for (device, operations) in [(TABLET, &request), (MATE, &edit)] {
+                commit_request(&mut fleet, device, operations, "request");
+                fleet.meet_all();
+            }
+            restore_from_snapshots(&mut fleet, &backup);
+            commit_request(&mut fleet, TABLET, &request, "request");
+            fleet.restart(TABLET);
+            assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))), "{kind}");
         }
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &request, "request");
-        fleet.restart(TABLET);
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))), "{kind}");
     }
 }
 
 #[test]
 fn a_rebuild_without_the_latest_edit_in_its_log_writes_back_no_earlier_one() {
-    let (mut fleet, backup) = create_fleet();
-    for (index, (device, status)) in
-        [(TABLET, "a"), (TABLET, "b"), (MATE, "a"), (TABLET, "a")].into_iter().enumerate()
-    {
-        if index == 3 {
-            restore_tablet(&mut fleet, &backup);
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        for (index, (device, status)) in
+            [(TABLET, "a"), (TABLET, "b"), (MATE, "a"), (TABLET, "a")].into_iter().enumerate()
+        {
+            if index == 3 {
+                restore_tablet(&mut fleet, &backup);
+            }
+            let request = build_set(&fleet, "t", status);
+            commit_request(&mut fleet, device, &request, status);
+            fleet.meet_all();
         }
-        let request = build_set(&fleet, "t", status);
-        commit_request(&mut fleet, device, &request, status);
-        fleet.meet_all();
+        let (view, device) = (fleet.replicas[TABLET].view(), DeviceId(TABLET as u32));
+        let (mut records, mut entries) = (Vec::new(), Vec::new());
+        view.encode_board_update(None, &mut |record| records.push(record.to_vec()));
+        let own = view.visible_cut().select_device(device);
+        fleet.replicas[TABLET].store().scan_dots(&own, &mut |entry| entries.push(entry.to_entry())).unwrap();
+        let mirrored =
+            View::decode_board_updates(device, &Vec::from_iter(records.iter().map(Vec::as_slice))).unwrap();
+        fleet.replicas[TABLET] =
+            Replica::open_from_view(ReplicaConfig::new(device, false, 99), MemoryStore::new(), &mirrored)
+                .unwrap();
+        fleet.replicas[TABLET].ingest(Delivery::Recovered(entries), fleet.now).unwrap();
+        fleet.flush(TABLET);
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("a"))));
     }
-    let (view, device) = (fleet.replicas[TABLET].view(), DeviceId(TABLET as u32));
-    let (mut records, mut entries) = (Vec::new(), Vec::new());
-    view.encode_board_update(None, &mut |record| records.push(record.to_vec()));
-    let own = view.visible_cut().select_device(device);
-    fleet.replicas[TABLET].store().scan_dots(&own, &mut |entry| entries.push(entry.to_entry())).unwrap();
-    let mirrored =
-        View::decode_board_updates(device, &Vec::from_iter(records.iter().map(Vec::as_slice))).unwrap();
-    fleet.replicas[TABLET] =
-        Replica::open_from_view(ReplicaConfig::new(device, false, 99), MemoryStore::new(), &mirrored)
-            .unwrap();
-    fleet.replicas[TABLET].ingest(Delivery::Recovered(entries), fleet.now).unwrap();
-    fleet.flush(TABLET);
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("a"))));
 }
 
 #[test]
 fn a_reused_request_id_with_other_values_is_a_new_write() {
-    let (mut fleet, backup) = create_fleet();
-    for status in ["started", "done"] {
-        restore_tablet(&mut fleet, &backup);
-        let request = build_set(&fleet, "t", status);
-        commit_request(&mut fleet, TABLET, &request, "request");
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))));
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        for status in ["started", "done"] {
+            restore_tablet(&mut fleet, &backup);
+            let request = build_set(&fleet, "t", status);
+            commit_request(&mut fleet, TABLET, &request, "request");
+            assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))));
+        }
     }
 }
 
@@ -149,88 +155,99 @@ fn commit_history(fleet: &mut Fleet, history: &[(usize, &Value)]) {
 
 #[test]
 fn a_delete_that_is_retried_before_any_meeting_keeps_the_later_item() {
-    let (mut fleet, backup) = create_fleet();
-    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
-    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-    restore_tablet(&mut fleet, &backup);
-    commit_request(&mut fleet, TABLET, &request, "0");
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+        restore_tablet(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+    }
 }
 
 #[test]
 fn a_retried_delete_of_a_supply_keeps_its_count_and_a_later_addition() {
-    let (mut fleet, backup) = create_fleet();
-    let request = build_delete(&fleet, 'X', "supply");
-    let edit =
-        json!([{"op": "create", "board": fleet.boards[&'X'], "item": "supply", "counters": {"count": 7}}]);
-    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-    restore_from_snapshots(&mut fleet, &backup);
-    commit_request(&mut fleet, TABLET, &request, "0");
-    fleet.add(MATE, "X");
-    fleet.meet_all();
-    assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(8); 3]);
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let request = build_delete(&fleet, 'X', "supply");
+        let edit = json!([{"op": "create", "board": fleet.boards[&'X'], "item": "supply", "counters": {"count": 7}}]);
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.add(MATE, "X");
+        fleet.meet_all();
+        assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(8); 3]);
+    }
 }
 
 #[test]
 fn a_retried_rename_and_closing_keeps_the_later_name_and_reopening() {
-    let (mut fleet, backup) = create_fleet();
-    let board = fleet.boards[&'X'];
-    let update_board = |fleet: &mut Fleet, device: usize, name, closed| {
-        fleet.now.wall_s += 10;
-        let update = BoardUpdate { name: Some(name), closed: Some(closed) };
-        fleet.replicas[device].update_board(board, update, Some("update"), fleet.now).unwrap();
-        fleet.flush(device);
-    };
-    update_board(&mut fleet, TABLET, "first", true);
-    fleet.run_meeting(TABLET, MATE, true);
-    update_board(&mut fleet, MATE, "second", false);
-    // The retry lists other fingerprints than the first commit.
-    fleet.commit(MATE, build_set(&fleet, "t", "done"));
-    fleet.run_meeting(MATE, ARCHIVE, true);
-    restore_from_snapshots(&mut fleet, &backup);
-    update_board(&mut fleet, TABLET, "first", true);
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
-    for replica in &fleet.replicas {
-        assert_eq!(replica.view().get_board_info(board).name.as_deref(), Some("second"));
-        assert!(!replica.view().get_board(board).unwrap().is_closed());
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let board = fleet.boards[&'X'];
+        let update_board = |fleet: &mut Fleet, device: usize, name, closed| {
+            fleet.now.wall_s += 10;
+            let update = BoardUpdate { name: Some(name), closed: Some(closed) };
+            fleet.replicas[device].update_board(board, update, Some("update"), fleet.now).unwrap();
+            fleet.flush(device);
+        };
+        update_board(&mut fleet, TABLET, "first", true);
+        fleet.run_meeting(TABLET, MATE, true);
+        update_board(&mut fleet, MATE, "second", false);
+        // The retry lists other fingerprints than the first commit.
+        fleet.commit(MATE, build_set(&fleet, "t", "done"));
+        fleet.run_meeting(MATE, ARCHIVE, true);
+        restore_from_snapshots(&mut fleet, &backup);
+        update_board(&mut fleet, TABLET, "first", true);
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+        for replica in &fleet.replicas {
+            assert_eq!(replica.view().get_board_info(board).name.as_deref(), Some("second"));
+            assert!(!replica.view().get_board(board).unwrap().is_closed());
+        }
     }
 }
 
 #[test]
 fn a_write_back_does_not_revive_a_task_that_was_deleted_before_the_retry() {
-    let (mut fleet, backup) = create_fleet();
-    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
-    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-    restore_from_snapshots(&mut fleet, &backup);
-    commit_request(&mut fleet, MATE, &request, "unseen");
-    commit_request(&mut fleet, TABLET, &request, "0");
-    assert_eq!(find_outcome(&mut fleet, "t"), None);
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, MATE, &request, "unseen");
+        commit_request(&mut fleet, TABLET, &request, "0");
+        assert_eq!(find_outcome(&mut fleet, "t"), None);
+    }
 }
 
 #[test]
 fn a_retried_delete_stays_with_a_retried_create() {
-    let (mut fleet, backup) = create_fleet();
-    let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
-    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
-    restore_from_snapshots(&mut fleet, &backup);
-    commit_request(&mut fleet, TABLET, &requests[0], "0");
-    commit_request(&mut fleet, TABLET, &requests[1], "1");
-    let move_request = build_move(&fleet, 'X', 'Y');
-    commit_request(&mut fleet, TABLET, &move_request, "move");
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
+        commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &requests[0], "0");
+        commit_request(&mut fleet, TABLET, &requests[1], "1");
+        let move_request = build_move(&fleet, 'X', 'Y');
+        commit_request(&mut fleet, TABLET, &move_request, "move");
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
+    }
 }
 
 #[test]
 fn a_write_back_does_not_restore_the_value_of_an_unrecorded_retry() {
-    let (mut fleet, backup) = create_fleet();
-    let requests = ["first", "second"].map(|status| build_set(&fleet, "t", status));
-    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
-    [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
-    restore_tablet(&mut fleet, &backup);
-    commit_request(&mut fleet, TABLET, &requests[0], "0");
-    fleet.run_meeting(TABLET, MATE, true);
-    commit_request(&mut fleet, TABLET, &requests[1], "1");
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("second"))));
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let requests = ["first", "second"].map(|status| build_set(&fleet, "t", status));
+        commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+        [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
+        restore_tablet(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &requests[0], "0");
+        fleet.run_meeting(TABLET, MATE, true);
+        commit_request(&mut fleet, TABLET, &requests[1], "1");
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("second"))));
+    }
 }
 
 const TASKS: [&str; 2] = ["a", "b"];
@@ -449,27 +466,29 @@ fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction(
 
 #[test]
 fn an_edit_that_directly_follows_a_retry_beats_its_write_back() {
-    for (lead_s, lag_s) in [(0, 0), (86_400, 0), (86_400, 60)] {
-        let (mut fleet, backup) = create_fleet();
-        let [request, edit, last_edit] =
-            ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
-        commit_history(&mut fleet, &[(TABLET, &request)]);
-        fleet.now.wall_s += lead_s;
-        commit_request(&mut fleet, MATE, &edit, "edit");
-        fleet.now.wall_s -= lead_s;
-        fleet.meet_all();
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &request, "0");
-        fleet.run_meeting(TABLET, MATE, true);
-        fleet.now.wall_s -= lag_s;
-        fleet.commit(MATE, last_edit);
-        fleet.now.wall_s += lag_s;
-        fleet.run_meeting(TABLET, ARCHIVE, true);
-        assert_eq!(
-            find_outcome(&mut fleet, "t"),
-            Some(('X', json!("done"))),
-            "lead_s {lead_s}, lag_s {lag_s}"
-        );
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        for (lead_s, lag_s) in [(0, 0), (86_400, 0), (86_400, 60)] {
+            let (mut fleet, backup) = create_fleet();
+            let [request, edit, last_edit] =
+                ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
+            commit_history(&mut fleet, &[(TABLET, &request)]);
+            fleet.now.wall_s += lead_s;
+            commit_request(&mut fleet, MATE, &edit, "edit");
+            fleet.now.wall_s -= lead_s;
+            fleet.meet_all();
+            restore_from_snapshots(&mut fleet, &backup);
+            commit_request(&mut fleet, TABLET, &request, "0");
+            fleet.run_meeting(TABLET, MATE, true);
+            fleet.now.wall_s -= lag_s;
+            fleet.commit(MATE, last_edit);
+            fleet.now.wall_s += lag_s;
+            fleet.run_meeting(TABLET, ARCHIVE, true);
+            assert_eq!(
+                find_outcome(&mut fleet, "t"),
+                Some(('X', json!("done"))),
+                "lead_s {lead_s}, lag_s {lag_s}"
+            );
+        }
     }
 }
 
@@ -503,14 +522,17 @@ fn run_unseen_history(seed: u64) -> usize {
         true => restore_from_snapshots(&mut history.fleet, &backup),
         false => restore_tablet(&mut history.fleet, &backup),
     }
-    let mut retry_count = 0;
+    let (mut retry_count, mut repeated) = (0, Vec::new());
     for step in 0..12 {
         if history.requests.is_empty() || history.random.random_ratio(1, 5) {
             history.commit_random(MATE, &format!("late {step}"), false);
         } else {
             let index = history.random.random_range(0..history.requests.len());
             let request = history.requests[index].clone();
-            retry_count += usize::from(history.commit(TABLET, &request, &index.to_string(), true));
+            if history.commit(TABLET, &request, &index.to_string(), true) {
+                retry_count += 1;
+                repeated.extend(request.as_array().unwrap().clone());
+            }
         }
     }
     for _ in 0..8 {
@@ -523,8 +545,23 @@ fn run_unseen_history(seed: u64) -> usize {
     }
     history.fleet.meet_all();
     find_outcome(&mut history.fleet, "t");
-    history.check_tasks(ARCHIVE);
-    history.check_outcome(true);
+    // No write-back deletes an item (`retried_create_leaves_second_item`).
+    let needs_delete = |operation: &Value| {
+        let location = (operation["item"].as_str().unwrap().to_owned(), LOCATION.to_owned());
+        operation["op"] == "create" || (operation["op"] != "set" && history.expected[&location].is_null())
+    };
+    if repeated.iter().any(needs_delete) {
+        for ((item, _), _) in
+            history.expected.iter().filter(|((_, name), value)| name == LOCATION && !value.is_null())
+        {
+            let is_deleted =
+                repeated.iter().any(|operation| operation["op"] == "delete" && operation["item"] == **item);
+            assert!(is_deleted || !history.list_copies(ARCHIVE, item).is_empty(), "{item} is on no board");
+        }
+    } else {
+        history.check_tasks(ARCHIVE);
+        history.check_outcome(true);
+    }
     let cut = history.fleet.replicas[ARCHIVE].view().visible_cut().clone();
     history.fleet.restart(ARCHIVE);
     history.fleet.meet_all();
@@ -538,7 +575,7 @@ fn random_retries_keep_the_edits_that_their_device_has_not_shown() {
 }
 
 #[test]
-fn the_item_of_a_retried_create_stays_only_if_a_user_edits_it() {
+fn the_item_of_a_retried_create_is_never_deleted() {
     for (is_edited, is_edit_late) in [(false, false), (true, false), (true, true)] {
         let (mut fleet, backup) = create_searching_fleet();
         let (request, edit) = (build_create(&fleet, "new", "open"), build_delete(&fleet, 'X', "new"));
@@ -552,7 +589,7 @@ fn the_item_of_a_retried_create_stays_only_if_a_user_edits_it() {
             commit_request(&mut fleet, MATE, &note, "note");
         }
         fleet.run_meeting(if is_edit_late { TABLET } else { MATE }, ARCHIVE, true);
-        assert_eq!(find_outcome(&mut fleet, "new"), is_edited.then(|| ('X', json!("open"))));
+        assert_eq!(find_outcome(&mut fleet, "new"), Some(('X', json!("open"))));
     }
 }
 
