@@ -33,6 +33,15 @@ pub(crate) enum CacheKey {
     JoinRequestCursor(DeviceId),
     /// The devices whose names this one may ask for.
     UnnamedDevices,
+    /// For each board whose name a peer's directory has given, the stamp of the rename to that name.
+    NameStamps,
+}
+
+pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;
+
+/// The value of [`CacheKey::NameStamps`].
+pub(crate) fn load_name_stamps(store: &dyn StoreReader) -> NameStamps {
+    CacheKey::NameStamps.load_value(store).unwrap_or_default()
 }
 
 impl CacheKey {

@@ -8,6 +8,7 @@ use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
+use crate::peer_cache::load_name_stamps;
 use crate::state::{BoardLabel, Event};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, Entry, Stamp, Time};
@@ -106,11 +107,15 @@ impl<S: Store> Replica<S> {
         if self.state.is_archive {
             return Ok(());
         }
+        let mut name_stamps = None;
         for entry in entries {
             for (board, slice) in entry.as_ref().slices() {
-                if let Some((stamp, update)) = BoardUpdate::from_slice(slice, entry.stamp)
+                if let Some((stamp, mut update)) = BoardUpdate::from_slice(slice, entry.stamp)
                     .filter(|_| self.state.get_board(board).is_err())
                 {
+                    let known_stamp =
+                        name_stamps.get_or_insert_with(|| load_name_stamps(&self.store)).get(&board);
+                    update.name = update.name.filter(|_| Some(&stamp) >= known_stamp);
                     let mut label = self.state.get_label(board);
                     let name =
                         label.apply_update(stamp, update, self.state.names.get(&board).map(AsRef::as_ref));

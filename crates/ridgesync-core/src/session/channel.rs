@@ -126,6 +126,8 @@ pub(super) struct Channel {
     pub trimmed_dots: HashSet<Dot>,
     /// See [`Session::take_peer_renames`](super::Session::take_peer_renames).
     pub peer_renames: Vec<(crate::BoardId, String)>,
+    /// The last value of `CacheKey::NameStamps` that this session has delivered, which the store may not have yet.
+    pub name_stamps: crate::peer_cache::NameStamps,
     pub progress: Progress,
     pub permit: WorkPermit,
     /// The earliest time at which something that waits can continue.
@@ -150,6 +152,7 @@ impl Channel {
             sent_dots: DotSet::new(),
             trimmed_dots: HashSet::default(),
             peer_renames: Vec::new(),
+            name_stamps: Default::default(),
             progress: Progress::default(),
             permit: WorkPermit::default(),
             wake_ms: 0,

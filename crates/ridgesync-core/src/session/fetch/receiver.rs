@@ -5,10 +5,11 @@ use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
 use crate::codec::decode_dot_set;
+use crate::peer_cache::{CacheKey, load_name_stamps};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
-use crate::session::names::decode_names;
+use crate::session::names::{collect_name_stamps, decode_names};
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream, features};
 use crate::state::StagingOptions;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
@@ -193,16 +194,21 @@ impl OpenStream {
                 receiver.receive_slots(&frame)?
             }
             (Response::Renames(renames), Request::Renames(_), _) => {
-                let later = renames
-                    .into_iter()
-                    .filter(|(board, stamp, _)| *stamp > inputs.state.get_label(*board).name_stamp);
+                let known = collect_name_stamps(inputs);
+                let later = renames.into_iter().filter(|(board, stamp, _)| Some(stamp) > known.get(board));
                 channel.peer_renames.extend(later.map(|(board, _, name)| (board, name)));
             }
             (Response::Names(bytes), Request::Names(_), _) if stream == RENAMES => {
-                channel.peer_renames.extend(decode_names(&bytes)?)
+                channel.peer_renames.extend(decode_names(&bytes)?.0)
             }
             (Response::Names(bytes), Request::Names(_), _) => {
-                channel.deliveries.push(Delivery::Names(decode_names(&bytes)?))
+                let (names, mut stamps) = decode_names(&bytes)?;
+                stamps.retain(|board, _| !inputs.state.directory.contains(*board));
+                if !stamps.is_empty() {
+                    channel.name_stamps.extend(load_name_stamps(inputs.store).into_iter().chain(stamps));
+                    channel.deliveries.push(CacheKey::NameStamps.store_value(&channel.name_stamps));
+                }
+                channel.deliveries.push(Delivery::Names(names))
             }
             _ => return Err(SessionError::UnexpectedResponse(stream.0)),
         }

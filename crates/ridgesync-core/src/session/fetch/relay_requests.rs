@@ -9,9 +9,10 @@ use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
+use crate::session::names::collect_name_stamps;
 use crate::session::wire::{Entries, Inventory, Request, Stream, features};
 use crate::state::State;
-use crate::{BoardSet, DotSet, Stamp};
+use crate::{BoardSet, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
@@ -100,7 +101,8 @@ fn request_renames(situation: &Situation<'_>) -> Option<Request> {
     }
     // Release 0.4.0 sends no stamps, so its names count only for the boards that it stores and that have no rename here.
     let stored = if config.is_peer_archive { boards } else { boards.intersection(&peer.active) };
-    let boards = stored.iter().filter(|board| state.get_label(*board).name_stamp == Stamp::default());
+    let stamps = collect_name_stamps(&situation.inputs);
+    let boards = stored.iter().filter(|board| !stamps.contains_key(board));
     Some(Request::Names(Some(BoardSet::from_iter(boards).into())))
 }
 
