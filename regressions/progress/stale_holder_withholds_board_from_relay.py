@@ -1,5 +1,5 @@
 """Expected: a stale tablet joins the board of an equally stale holder through a relay (R8, R10, B2).
-0.4.0: for four days after it has heard of an archive, a stale holder gives relays no snapshots.
+0.4.0 and 0.5.0: for four days after it has heard of an archive, a stale holder gives relays no snapshots.
 """
 
 from support.api import find_count

@@ -46,6 +46,13 @@ impl Lag {
 }
 
 impl State {
+    /// Whether this device is stale and still hears from an archive. Its boards would then only take the room of later
+    /// snapshots in a relay.
+    pub fn expects_snapshots(&self) -> bool {
+        let times_s = self.get_latest_news_s().zip(self.volatile.wall_s);
+        self.needs_rebase() && times_s.is_some_and(|(news_s, wall_s)| news_s.abs_diff(wall_s) < MAX_LAG_S)
+    }
+
     /// Updates `lag` at the end of a meeting. `previous_s` is the time of the one before with the same peer.
     pub(super) fn update_lag(&mut self, previous_s: Option<u64>, wall_s: u64) {
         // Replacing only the older snapshots would leave the others behind in turn, so all are asked for again.

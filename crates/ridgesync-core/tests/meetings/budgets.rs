@@ -205,8 +205,8 @@ fn the_snapshots_of_a_stale_crew_mate_keep_no_later_ones_out_of_a_relay() {
 }
 
 #[test]
-fn a_stale_tablet_gives_a_relay_its_snapshot_for_a_joiner() {
-    for day_count in [0, 5] {
+fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
+    for (day_count, expected_count) in [(0, None), (5, Some(0))] {
         let mut fleet = Fleet::new(&["*", "ABZ", "AB"]);
         let (relay, joiner) = (fleet.add_device("Z"), fleet.add_device("A"));
         fleet.add(DISPATCHER, "AB");
@@ -222,7 +222,7 @@ fn a_stale_tablet_gives_a_relay_its_snapshot_for_a_joiner() {
         for peer in [joiner, CREW[0], joiner] {
             fleet.run_meeting(relay, peer, true);
         }
-        assert_eq!(fleet.get_count(joiner, 'A'), Some(0), "after {day_count} days");
+        assert_eq!(fleet.get_count(joiner, 'A'), expected_count, "after {day_count} days");
     }
 }
 

@@ -71,6 +71,7 @@ impl SnapshotSource {
         let needs_staged = state.has_begun_rebase()
             && (!adds_entries(&origins[&own_origin_id])
                 || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
+        let serves_active = is_urgent || !state.expects_snapshots();
         let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
@@ -78,7 +79,9 @@ impl SnapshotSource {
                 && (state.shows_written_off() || (is_held && needs_staged))
                 && state.snapshots.get_complete_boards().contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, is_verified) = if (state.active.contains(board) && !serves_staged)
+            let (mut pieces, is_verified) = if (serves_active
+                && state.active.contains(board)
+                && !serves_staged)
                 || (state.is_archive && is_held)
             {
                 // Until it has new snapshots, a tablet may show the effects of written-off entries.
