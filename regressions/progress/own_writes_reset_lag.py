@@ -1,5 +1,5 @@
 """Expected: a tablet that relays bring news, but not an edit's history, asks for snapshots within a few trips (B2, L8).
-Open: each of its own archived edits raises the count of shown entries, so the lag restarts with every round trip.
+0.4.0: each of its own archived edits raises the count of shown entries, so the lag restarts with every round trip.
 """
 
 from support.api import read_count

@@ -46,6 +46,8 @@ pub(crate) struct AddedState {
     pub recovered_transactions: crate::DotSet,
     pub repaired_cuts: super::repaired_cuts::RepairedCuts,
     pub retention_clock: super::retention_clock::RetentionClock,
+    /// The archived cut when a meeting first left this device behind, until it shows that cut.
+    pub lag_cut: crate::Cut,
 }
 
 impl State {

@@ -64,12 +64,16 @@ impl State {
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.lag);
         let has_distant_news =
             std::mem::replace(&mut lag.news, news) != news && lag.archive_hop_count > MAX_DIRECT_HOP_COUNT;
-        let earlier = lag.open.filter(|open| shown_count < open.entry_count).map(|open| OpenLag {
-            news_count: open.news_count.saturating_add(has_distant_news.into()),
-            ..open
+        // The crew's later entries raise `shown_count` while an earlier one is missing.
+        let lacks_entries = !self.added.lag_cut.is_subset(&self.visible);
+        let earlier = lag.open.filter(|open| lacks_entries || shown_count < open.entry_count).map(|open| {
+            OpenLag { news_count: open.news_count.saturating_add(has_distant_news.into()), ..open }
         });
         let is_behind = shown_count < news.0 && !self.is_archive;
         lag.open = earlier.or(is_behind.then_some(OpenLag { entry_count: news.0, since_s, news_count: 0 }));
+        if earlier.is_none() {
+            self.added.lag_cut = if is_behind { self.archived.clone() } else { crate::Cut::new() };
+        }
         let is_unknown = lag.archive_hop_count > MAX_KNOWN_HOP_COUNT;
         let Some(open) = lag.open else {
             lag.needs_history &= is_unknown;
