@@ -11,8 +11,6 @@
 For two open boards, [further sessions after every join](bug-join-by-name-check-undoes-join.md) refused correct joins. So the join's own session asks for the peer's renames, with their stamps. Only a rename that is later than
 the tablet's own knowledge, and that gives the name to another board, leads to the comparison. Release 0.4.0 has no such request, and is asked for the names of the boards that it stores.
 
-A name that the tablet has only downloaded has no stamp. If the peer knows an earlier rename of that board to the joined name, the join is refused with both ids.
-
 **Test.** `join_by_name_misses_renamed_namesake`, `join_by_name_misses_open_namesake` and `join_by_name_misses_namesake_at_0_4`.
 
 **Cost.** Each join by name downloads the names of all renamed boards, and from 0.4.0 those of all its boards. A comparison takes two more sessions. Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** A tablet completed a relay's partial snapshot at another cut, and nobody had the history between the two. The relay asked for a later snapshot than the union of the pieces' cuts, which no device had.
 
-**Fix.** That request names the intersection of the cuts. A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
+**Fix.** That request names, of each board, the intersection of its pieces' cuts. A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
 
-**Test.** `stale_crews_become_current_through_short_windows`, whose 3,000 first seeds pass.
+**Test.** `stale_crews_become_current_through_short_windows`.
 
-**Cost.** A request for snapshots at several cuts can bring the latest of them again. Not measured.
+**Cost.** Not measured.

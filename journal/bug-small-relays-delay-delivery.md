@@ -11,7 +11,7 @@ The large one replaces the snapshots when they are two retention checkpoints old
 **Fix.** The small relay's request for a later snapshot tells the large one that its own is of no use. That one then counts all carried snapshots up to that age as *rejected*. It asks for their replacements
 after the missing ones, and they give way to those of a later peer. To reject only the requested board still failed the seed once stale holders served relays.
 
-In 200 seeds from 30000, the slowest delivery took 12 round trips instead of 38. The 1,000 seeds pass.
+At commit `2c0807c`, the slowest delivery in 200 seeds from 30000 took 12 round trips instead of 38, and the 1,000 seeds passed.
 
 **Test.** `a_large_relay_replaces_the_snapshots_that_a_small_one_rejects` in tests/meetings/random_chains.rs. The same commit ends `compacted_relay_delays_snapshots`, a delay of 33 round trips that an independent model tester of the core found. Its cause was not traced.
 

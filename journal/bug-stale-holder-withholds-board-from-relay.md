@@ -1,4 +1,4 @@
-# A stale tablet could not join an equally stale holder's board through a fresh relay
+# A stale tablet cannot join an equally stale holder's board through a fresh relay
 
 **Found by** an independent model tester, as a lead.
 
@@ -6,10 +6,9 @@
 
 **Cause.** A stale tablet that has heard of an archive within four days gives relays no snapshots. With its own entries they would count as the latest, and [keep later ones out of a full relay](relay-budget.md).
 
-**Fix.** A stale holder serves relays like any other. A first attempt [stalled stale crews](bug-stale-mate-restarts-carried-snapshot.md) and was undone. Now a relay
-[mixes no pieces across a gap](bug-mixed-snapshot-is-never-replaced.md), ranks snapshots by their archived entries alone, and lets [rejected ones](bug-small-relays-delay-delivery.md) give way.
-Serving them without those rules stalls 21 of 200 seeds of `meetings/stale_crews.rs`. With them none of 3,000 stalls.
+**Fix.** Open. Serving them, with snapshots ranked by their archived entries alone, was undone: it [stalled stale crews for good](bug-stale-mate-restarts-carried-snapshot.md), which is worse than this wait of up to four days.
+A second attempt, in commit `2c0807c`, also kept relays from [mixing pieces](bug-mixed-snapshot-is-never-replaced.md). It [stalled crews that keep writing](bug-stale-crew-stalls-in-short-windows.md), and is undone too.
 
-**Test.** `stale_holder_withholds_board_from_relay`, and `a_stale_tablet_gives_a_relay_its_snapshot_for_a_joiner`, which replaces the test that required the withholding.
+**Test.** `stale_holder_withholds_board_from_relay` is expected to fail.
 
-**Cost.** A relay also downloads a stale crew's boards from that crew. Not measured.
+**Cost.** None.

@@ -1,4 +1,4 @@
-"""Expected: a name that a tablet has from an archive does not revert to an earlier one, and the join succeeds (I28, A19).
+"""Expected: a name from an archive does not revert to an earlier one, and the join succeeds (I28, A19).
 Without the fix: a relayed earlier rename overrides a later name that came without a stamp.
 """
 
