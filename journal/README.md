@@ -442,7 +442,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Behind a relay with room for one board, a delivery could take more than 40 round trips |
 | [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
-| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet could not join an equally stale holder's board through a fresh relay |
+| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | A stale tablet cannot join an equally stale holder's board through a fresh relay |
 | [mixed-snapshot-is-never-replaced](bug-mixed-snapshot-is-never-replaced.md) | A relay never replaced a snapshot with pieces from both sides of a gap |
 | [no-start-without-free-inodes](bug-no-start-without-free-inodes.md) | A node did not start without a free inode |
 | [null-filter-matches-count](bug-null-filter-matches-count.md) | `null` in a filter matched a supply that has that count |
@@ -452,6 +452,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [slow-clock-dates-download](bug-slow-clock-dates-download.md) | A relay with a slow clock dropped its latest download when the clock was corrected |
 | [heads-before-write-off-skip-edit](bug-heads-before-write-off-skip-edit.md) | A crew mate that had not heard of a write-off sent half of a transaction |
 | [stale-relay-withholds-shared-board](bug-stale-relay-withholds-shared-board.md) | A stale relay served its own outdated copy of a board instead of the later snapshot that it carried |
+| [downloaded-names-lack-stamps](bug-downloaded-names-lack-stamps.md) | A downloaded name lost to an earlier rename |
+| [own-writes-reset-lag](bug-own-writes-reset-lag.md) | A tablet that kept writing never noticed that it stayed behind |
+| [stale-crew-stalls-in-short-windows](bug-stale-crew-stalls-in-short-windows.md) | A stale crew that gave relays its boards stalled in interrupted meetings |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
