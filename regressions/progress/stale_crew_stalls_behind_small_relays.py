@@ -10,6 +10,7 @@ check_stale_crew(
     relay_sets=["Z", "", "Z"],
     current_relay_count=3,
     small_relay_indexes=[0, 1],
+    local_bytes=1 << 20,
     joined_names="",
     written_names="",
 )

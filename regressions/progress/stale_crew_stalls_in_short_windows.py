@@ -10,6 +10,7 @@ check_stale_crew(
     relay_sets=["Z", "Z", "Z"],
     current_relay_count=2,
     small_relay_indexes=[1],
+    local_bytes=25_000,
     joined_names="A",
     written_names="ABC",
 )

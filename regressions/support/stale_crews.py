@@ -1,21 +1,30 @@
 """A stale crew that keeps writing behind three relays, whose meetings at both ends of the chain are cut."""
 
+import contextlib
 import signal
 
 from support.api import read_count
 from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
-from support.fleet import Fleet
+from support.fleet import Fleet, Proxy
 from support.meetings import add_holder, complete_meeting, sync_in_window
 from support.operations import build_add, build_large_task, build_supply
 
 ROUND_TRIP_COUNT = 15
-LOCAL_WINDOW_BYTES, UPLINK_WINDOW_BYTES = (1 << 20, 1 << 20) if IS_CONTROL else (25_000, 22_000)
+UPLINK_WINDOW_BYTES = 1 << 20 if IS_CONTROL else 22_000
 MARKER_DELTA = 1_000
 
 
 def check_stale_crew(
-    *, task_counts, tablet_sets, relay_sets, current_relay_count, small_relay_indexes, joined_names, written_names
+    *,
+    task_counts,
+    tablet_sets,
+    relay_sets,
+    current_relay_count,
+    small_relay_indexes,
+    joined_names,
+    written_names,
+    local_bytes,
 ):
     """Each board is named by a letter. The first tablet also joins `joined_names`, and a board that no peer has."""
     fleet = Fleet()
@@ -45,7 +54,8 @@ def check_stale_crew(
         counts = []
         for tablet, names in zip(tablets, tablet_sets, strict=True):
             tablet.commit_operations(build_add(boards[names[0]], "hose", 1))
-            sync_in_window(tablet, relays[0], LOCAL_WINDOW_BYTES)
+            with contextlib.closing(Proxy(relays[0], cut_after_bytes=1 << 20 if IS_CONTROL else local_bytes)) as proxy:
+                tablet.sync_with(proxy)
             counts.append(read_count(tablet, boards[names[0]]))
         statuses = [tablet.get_status() for tablet in tablets]
         waiting_count = sum(status["joining_board_count"] + status["needs_snapshots"] for status in statuses) - 1
