@@ -455,6 +455,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [downloaded-names-lack-stamps](bug-downloaded-names-lack-stamps.md) | A downloaded name lost to an earlier rename |
 | [own-writes-reset-lag](bug-own-writes-reset-lag.md) | A tablet that kept writing never noticed that it stayed behind |
 | [stale-crew-stalls-in-short-windows](bug-stale-crew-stalls-in-short-windows.md) | A stale crew that gave relays its boards stalled in interrupted meetings |
+| [stale-tablet-stalls-beside-current-mate](bug-stale-tablet-stalls-beside-current-mate.md) | Open: a stale tablet beside a current crew mate stays stale in interrupted meetings |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
