@@ -104,8 +104,10 @@ pub struct Demand {
     /// The boards of which this device needs snapshots, and those of which other devices do.
     pub needed_boards: BoardSet,
     requested_boards: BoardSet,
-    /// The boards of the tablets that it has met.
-    one_hop_boards: BoardSet,
+    /// The boards whose history other devices need. A request for their snapshots can follow, and is a new demand.
+    history_boards: BoardSet,
+    /// The boards of the tablets that it has met or heard of.
+    neighborhood_boards: [BoardSet; 3],
     /// The entries of the open refill requests.
     refill_dots: DotSet,
 }
@@ -123,11 +125,9 @@ impl Demand {
             ..Self::default()
         };
         if index == RELAY {
-            demand.requested_boards = state
-                .neighborhood
-                .collect_requested_boards()
-                .union(&state.neighborhood.collect_history_boards());
-            demand.one_hop_boards = state.neighborhood.get_boards(0);
+            demand.requested_boards = state.neighborhood.collect_requested_boards();
+            demand.history_boards = state.neighborhood.collect_history_boards();
+            demand.neighborhood_boards = [0, 1, 2].map(|index| state.neighborhood.get_boards(index));
             demand.refill_dots = state.neighborhood.collect_refill_dots(state.device);
         }
         demand
