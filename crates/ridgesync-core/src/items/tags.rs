@@ -22,6 +22,13 @@ impl Birth {
         format!("~{:08x}", self.compute_hash())
     }
 
+    /// Whether a create gave this birth to an item after the one with the birth `earlier` had left their common first board.
+    pub fn reuses_id_of(self, earlier: Self) -> bool {
+        self.with_generation(earlier.generation()) == earlier
+            && earlier.generation() < self.generation()
+            && self.generation() < FIRST_SUCCESSOR_GENERATION
+    }
+
     /// Whether a move from `board` gave this birth to a task that had none. Clients see both as one task.
     pub fn is_successor_on(self, board: BoardId) -> bool {
         self.board() == Some(board) && self.generation() >= FIRST_SUCCESSOR_GENERATION

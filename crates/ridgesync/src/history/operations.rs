@@ -194,7 +194,11 @@ fn find_shown_id(view: &View, board: BoardId, key: ItemKey<'_>) -> String {
             let arrival = data.locations.iter().find(|location| location.board == Some(board));
             arrival.map_or(data.content.created, |location| location.stamp).resolve_import_time()
         };
-        Some(slot.id().as_bytes() != key.id || find_arrival(owner) < find_arrival(slot))
+        // A create's stamp is its author's wall time, so a reuse of the id can have the lower one.
+        let is_misdated = owner.key().birth.reuses_id_of(key.birth)
+            && owner.parse().content.created.resolve_import_time()
+                < slot.parse().content.created.resolve_import_time();
+        Some(slot.id().as_bytes() != key.id || (!is_misdated && find_arrival(owner) < find_arrival(slot)))
     };
     let id = copy_text(key.id);
     if has_suffix() == Some(true) { id + &key.birth.format_suffix() } else { id }
