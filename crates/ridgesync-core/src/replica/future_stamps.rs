@@ -23,7 +23,7 @@ const UNBOUNDED: Stamp = Stamp(u64::MAX);
 pub(super) struct FutureStamps {
     all: StampBounds,
     beyond_repairs: Option<UnrepairedBounds>,
-    /// The hashes of the targets and stamps of this run's recent writes that the device does not take for possible retries.
+    /// The hashes of the targets and stamps of this run's recent writes without a `request_id`, which are no retries.
     own_writes: HashSet<u64>,
 }
 

@@ -28,7 +28,8 @@ impl<S: Store> Replica<S> {
     ) -> Result<Stamp, StoreError> {
         let list_writes = || list_new_writes(stamp, slices.iter().map(|(board, slice)| (*board, &slice[..])));
         if !has_request_id || knows_shown_requests(&self.state) {
-            if stamp.seconds() > self.wall_s {
+            // Directly after a restore, any request may be a retry that an archive writes back.
+            if !has_request_id && stamp.seconds() > self.wall_s {
                 self.future_stamps.add_own_writes(&list_writes());
             }
             return Ok(stamp);

@@ -229,11 +229,11 @@ impl RetryLog {
             // The causal pasts of a writer's first and last retry bound those of the others, which saves most walks.
             let all =
                 Vec::from_iter(BTreeSet::from_iter(run.iter().flat_map(|retry| self.list_candidates(retry))));
-            let mut select = |retry: &Retry, candidates: &[_]| {
-                select_outside_past(retry.dot, candidates).map(|dots| dots.map(BTreeSet::from_iter))
+            let mut select = |head: Dot, candidates: &[_]| {
+                select_outside_past(head, candidates).map(|dots| dots.map(BTreeSet::from_iter))
             };
             let (Some(outside_first), Some(outside_last)) =
-                (select(run[0], &all)?, select(run[run.len() - 1], &all)?)
+                (select(run[0].dot, &all)?, select(run[run.len() - 1].dot, &all)?)
             else {
                 return Ok(false);
             };
@@ -243,13 +243,14 @@ impl RetryLog {
                     .iter()
                     .map(|(target, _)| target)
                     .filter(|target| target.get_name().is_some());
-                let is_plausible = retry.is_clock_consistent
-                    && targets.all(|target| retry.first_stamps.contains_key(target));
                 let candidates = self.list_candidates(retry);
+                let is_plausible = targets.all(|target| retry.first_stamps.contains_key(target))
+                    && (retry.is_clock_consistent
+                        || is_followed_by_peers(retry.first, &candidates, &mut select)?);
                 let follows_none =
                     |outside: &BTreeSet<Dot>| candidates.iter().all(|(dot, _)| outside.contains(dot));
                 let is_safe = (is_plausible && follows_none(&outside_last))
-                    || select(retry, &candidates)?.is_some_and(|outside| {
+                    || select(retry.dot, &candidates)?.is_some_and(|outside| {
                         !outside.contains(&retry.first.0) || (is_plausible && follows_none(&outside))
                     });
                 if !is_safe {
@@ -271,6 +272,23 @@ impl RetryLog {
         }
         candidates
     }
+}
+
+/// Whether each of `candidates` except `first` is from another device, and causally follows `first`. They are then later than
+/// the request, whichever of its copies is the retry. An entry of the same device may be a retry that has no marker yet.
+fn is_followed_by_peers<E>(
+    first: (Dot, Stamp),
+    candidates: &[(Dot, Stamp)],
+    select_outside_past: &mut impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<BTreeSet<Dot>>, E>,
+) -> Result<bool, E> {
+    for dot in BTreeSet::from_iter(candidates.iter().map(|(dot, _)| *dot).filter(|dot| *dot != first.0)) {
+        if dot.writer.device() == first.0.writer.device()
+            || select_outside_past(dot, &[first])?.is_none_or(|outside| !outside.is_empty())
+        {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 impl WriteTarget {

@@ -623,3 +623,59 @@ fn a_retry_from_a_slow_clock_does_not_undo_its_first_commit() {
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))), "lag_s {lag_s}");
     }
 }
+
+/// The mate creates another item with a clock that is `lead_s` ahead.
+fn commit_future_stamp(fleet: &mut Fleet, lead_s: u64) {
+    fleet.now.wall_s += lead_s;
+    fleet.commit(MATE, build_create(fleet, "other", "open"));
+    fleet.now.wall_s -= lead_s;
+    fleet.meet_all();
+}
+
+#[test]
+fn an_own_edit_in_the_second_of_a_retry_beats_the_write_back_of_an_archive() {
+    let (mut fleet, _) = create_searching_fleet();
+    let fast = fleet.add_device("X");
+    fleet.meet_all();
+    let backup = fleet.replicas[TABLET].store().clone();
+    let [request, edit, last_edit] = ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.run_meeting(TABLET, MATE, true);
+    commit_request(&mut fleet, MATE, &edit, "edit");
+    fleet.now.wall_s += 86_400;
+    fleet.commit(fast, build_create(&fleet, "other", "open"));
+    fleet.now.wall_s -= 86_400;
+    restore_tablet(&mut fleet, &backup);
+    fleet.run_meeting(TABLET, fast, true);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, MATE, true));
+    fleet.commit(TABLET, last_edit);
+    (0..2).for_each(|_| _ = fleet.run_meeting(MATE, ARCHIVE, true));
+    fleet.run_meeting(TABLET, MATE, true);
+    let (board, view) = (fleet.boards[&'X'], fleet.replicas[TABLET].view());
+    assert_eq!(json!(view.get_board(board).unwrap().get_item(board, "t").unwrap().fields["status"]), "done");
+}
+
+#[test]
+fn a_copy_behind_a_stamp_is_the_first_commit_only_for_the_edits_that_follow_it() {
+    for is_retry_slow in [false, true] {
+        let (mut fleet, _) = create_searching_fleet();
+        commit_future_stamp(&mut fleet, 60);
+        let (backup, start_s) = (fleet.replicas[TABLET].store().clone(), fleet.now.wall_s);
+        let [request, edit] = ["request", "edit"].map(|status| build_set(&fleet, "t", status));
+        if !is_retry_slow {
+            commit_history(&mut fleet, &[(TABLET, &request)]);
+        }
+        fleet.now.wall_s += 600;
+        commit_request(&mut fleet, MATE, &edit, "edit");
+        if is_retry_slow {
+            commit_history(&mut fleet, &[(TABLET, &request)]);
+            fleet.now.wall_s = start_s;
+        }
+        restore_tablet(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.now.wall_s = start_s + 1200;
+        let expected = if is_retry_slow { "request" } else { "edit" };
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(expected))));
+    }
+}
