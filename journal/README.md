@@ -119,8 +119,13 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | entry | bug |
 |---|---|
 | [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also showed on its namesake from the same transaction |
+| [compensation-waits](bug-compensation-waits.md) | Open: an unrelated transaction delays the compensation of a repeated draw |
 | [expiry-destroys-live-task](bug-expiry-destroys-live-task.md) | K1: an archive's expiry destroyed a live task on every device |
+| [fast-peer-keeps-retry](bug-fast-peer-keeps-retry.md) | Another device's fast clock made a retry stay |
+| [history-invents-suffix](bug-history-invents-suffix.md) | History listed a suffix that no device had shown |
 | [namesakes-exchange-operations](bug-namesakes-exchange-operations.md) | A move, edit or delete of a task of 0.3.0 reached its namesake |
+| [outdated-archive-join](bug-outdated-archive-join.md) | Open: a tablet leaves a closed board that it has joined from an outdated archive |
+| [own-edit-ties-with-write-back](bug-own-edit-ties-with-write-back.md) | A tablet's own edit tied with an archive's write-back of its retry |
 | [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
 | [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
 | [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |

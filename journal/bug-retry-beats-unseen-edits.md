@@ -14,7 +14,7 @@ An upgraded archive searches its log once for the markers that it has stored und
 
 The copy with the lowest entry stamp counts as the first commit. The retries that share an item stay together if:
 
-- one does not follow its first commit, and it follows a write that the first commit does not beat, or names another birth, or the author's clock was behind a stamp or ran backwards;
+- one does not follow its first commit, and it follows a write that the first commit does not beat, or names another birth, or the author's clock was behind a stamp or ran backwards, unless [causal order decides](bug-fast-peer-keeps-retry.md);
 - one has created an item, or an item would have to be [deleted](bug-write-back-deletes-live-item.md);
 - a written-off entry hides whether one follows its first commit;
 - another item has taken the freed id, or several items of 0.3.0 have the id and one has moved.
