@@ -22,6 +22,9 @@ const MIN_REWRITE_LENGTH: u64 = 1 << 20;
 /// Without space for two files, the file is deleted before it is written anew, if that frees this many bytes.
 const MIN_OBSOLETE_LENGTH: u64 = 256 << 10;
 
+/// The first record of each update that is appended on a full disk. No record of a [`View`] equals it.
+const FULL_DISK_MARKER: &[u8] = b"\xff";
+
 pub(crate) struct BoardMirror {
     path: PathBuf,
     /// `None` until the file is known to hold a state of this run.
@@ -52,7 +55,9 @@ impl Content {
 /// The state in the board mirror of `data_directory`, up to its first damaged record.
 pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Result<Option<View>, StoreError> {
     let bytes = read_intact_content(&data_directory.join(FILE_NAME))?;
-    Ok(View::decode_board_updates(device, &Vec::from_iter(split_records(&bytes).map(|(record, _)| record))))
+    let records =
+        split_records(&bytes).map(|(record, _)| record).filter(|record| *record != FULL_DISK_MARKER);
+    Ok(View::decode_board_updates(device, &Vec::from_iter(records)))
 }
 
 impl BoardMirror {
@@ -74,7 +79,7 @@ impl BoardMirror {
         let length = self.content.as_ref().map(|content| content.length);
         self.full_disk_offset = self.full_disk_offset.or(length).filter(|_| is_disk_full);
         let Some(content) = &mut self.content else { return };
-        match write_update(&content.file, content.length, view, Some(&content.view)) {
+        match write_update(&content.file, content.length, view, Some(&content.view), is_disk_full) {
             Ok(length) => {
                 content.needs_sync = content.needs_sync || view.has_received_since(&content.view);
                 let was_too_long = content.is_too_long();
@@ -147,12 +152,13 @@ impl BoardMirror {
 
     fn has_obsolete_updates(&self, view: &View) -> bool {
         self.read_file_length().checked_sub(MIN_OBSOLETE_LENGTH).is_some_and(|max_length| {
-            write_records(io::sink(), view, None).is_ok_and(|length| length <= max_length)
+            write_records(io::sink(), view, None, false).is_ok_and(|length| length <= max_length)
         })
     }
 
-    fn open_content(&self, view: &View) -> Option<Content> {
+    fn open_content(&mut self, view: &View) -> Option<Content> {
         let bytes = read_intact_content(&self.path).ok()?;
+        self.full_disk_offset = find_full_disk_offset(&bytes);
         let (_, length) = split_records(&bytes)
             .last()
             .filter(|(record, length)| *length == bytes.len() as u64 && view.ends_board_update(record))?;
@@ -163,7 +169,8 @@ impl BoardMirror {
     }
 
     fn rewrite_file(&mut self, view: &View) -> io::Result<()> {
-        let replace_file = |path: &Path| replace_file_with(path, |file| write_update(file, 0, view, None));
+        let replace_file =
+            |path: &Path| replace_file_with(path, |file| write_update(file, 0, view, None, false));
         let length = match replace_file(&self.path) {
             Err(error) if is_space_error(&error) && self.has_obsolete_updates(view) => {
                 (self.content, self.full_disk_offset) = (None, None);
@@ -191,23 +198,50 @@ impl BoardMirror {
 }
 
 /// Writes the update from `previous` to `view` at `offset`, and returns the offset of its end.
-fn write_update(mut file: &File, offset: u64, view: &View, previous: Option<&View>) -> io::Result<u64> {
+fn write_update(
+    mut file: &File,
+    offset: u64,
+    view: &View,
+    previous: Option<&View>,
+    is_disk_full: bool,
+) -> io::Result<u64> {
     file.seek(SeekFrom::Start(offset))?;
-    Ok(offset + write_records(BufWriter::with_capacity(64 << 10, file), view, previous)?)
+    Ok(offset + write_records(BufWriter::with_capacity(64 << 10, file), view, previous, is_disk_full)?)
 }
 
 /// Writes the records of that update, and returns their length.
-fn write_records(mut writer: impl Write, view: &View, previous: Option<&View>) -> io::Result<u64> {
+fn write_records(
+    mut writer: impl Write,
+    view: &View,
+    previous: Option<&View>,
+    is_disk_full: bool,
+) -> io::Result<u64> {
     let (mut length, mut buffer, mut result) = (0, Vec::new(), Ok(()));
     view.encode_board_update(previous, &mut |record| {
         if result.is_ok() {
             buffer.clear();
+            if is_disk_full && length == 0 {
+                write_checksummed(&mut buffer, FULL_DISK_MARKER);
+            }
             write_checksummed(&mut buffer, record);
             length += buffer.len() as u64;
             result = writer.write_all(&buffer);
         }
     });
     result.and_then(|()| writer.flush()).map(|()| length)
+}
+
+/// The offset from which every whole update in `bytes` has the `FULL_DISK_MARKER`, if the last one has it.
+fn find_full_disk_offset(bytes: &[u8]) -> Option<u64> {
+    let (mut offset, mut update_offset, mut is_marked) = (None, 0, false);
+    for (record, end_offset) in split_records(bytes) {
+        is_marked |= record == FULL_DISK_MARKER;
+        if View::is_update_end(record) {
+            offset = is_marked.then_some(offset.unwrap_or(update_offset));
+            (update_offset, is_marked) = (end_offset, false);
+        }
+    }
+    offset
 }
 
 /// The records before the first damaged one, each with the offset of its end. Zeros would decode as empty records.

@@ -386,6 +386,9 @@ impl Recovery {
     ) -> Result<Self, StoreError> {
         let bytes = read_mirror(&store.directory_lock().path)?;
         let mut mirror = MirrorContents::decode(&bytes);
+        if config.is_archive {
+            store.set_loss_marker(true)?;
+        }
         store.begin_recovery().or_else(|error| match error {
             StoreError::Full => store.release_reserve().and_then(|()| store.begin_recovery()),
             _ => Err(error),
@@ -462,6 +465,9 @@ impl Recovery {
             replica.finish_recovery(Some(state), self.now)?;
             if self.has_all_entries { replica.restore_empty_boards(state) } else { Ok(()) }
         })?;
+        if self.has_all_entries {
+            self.replica.store().set_loss_marker(false)?;
+        }
         self.replica.store().end_recovery();
         Ok(self.replica)
     }

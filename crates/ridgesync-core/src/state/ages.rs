@@ -86,7 +86,9 @@ impl State {
         if !self.is_archive {
             return Ok(self.ages.iter().rfind(|(_, known)| known.is_subset(cut)).map(|(age, _)| *age));
         }
-        if !self.archived.difference(&self.visible).is_subset(cut) {
+        if !self.archived.difference(&self.visible).is_subset(cut)
+            || !self.added.recovered_transactions.difference(&self.visible).is_subset(cut)
+        {
             return Ok(None);
         }
         // Only for its own entries does an archive know since when it has had them.

@@ -180,6 +180,11 @@ impl Mirror {
 
     /// Appends the encoded `records` that the present `content` lacks.
     pub(super) fn append_missing(&mut self, content: &[u8], records: &[u8]) {
+        if fs::read(&self.path).is_err()
+            && let Err(error) = self.copy_to_new_file()
+        {
+            tracing::warn!(%error, "cannot replace the unreadable mirror");
+        }
         self.digest = Some(MirrorDigest::default().extend(content));
         self.pending_records.clear();
         self.append(records);
@@ -203,19 +208,40 @@ impl Mirror {
             return;
         }
         // A failed sync marks the pages as clean, so the second attempt writes them again.
-        let write_and_sync = || self.write_at_end(&self.pending_records).and_then(|()| self.file.sync_data());
-        match write_and_sync().or_else(|_| write_and_sync()) {
+        let mut result = self.write_pending_records().or_else(|_| self.write_pending_records());
+        let is_first_failure = self.pending_records.len() == records.len();
+        if is_first_failure
+            && result.as_ref().is_err_and(|error| !is_space_error(error))
+            && self.copy_to_new_file().is_ok()
+        {
+            result = self.write_pending_records();
+        }
+        match result {
             Ok(()) => {
                 let records = std::mem::take(&mut self.pending_records);
                 self.length += records.len() as u64;
                 self.appended_length += records.len() as u64;
                 self.digest = self.digest.map(|digest| digest.extend(&records));
             }
-            Err(error) if self.pending_records.len() == records.len() => {
+            Err(error) if is_first_failure => {
                 tracing::warn!(%error, "cannot append to the mirror; each commit tries again");
             }
             Err(_) => {}
         }
+    }
+
+    fn write_pending_records(&self) -> io::Result<()> {
+        self.write_at_end(&self.pending_records).and_then(|()| self.file.sync_data())
+    }
+
+    /// Replaces the file with a copy that has zeros for its bad sectors, so that no append goes to one of them.
+    fn copy_to_new_file(&mut self) -> io::Result<()> {
+        let mut content = read_intact_content(&self.path).map_err(io::Error::other)?;
+        content.resize(self.length as usize, 0);
+        self.mark_incomplete();
+        let result = replace_file(&self.path, &content);
+        self.file = open_private_file(&self.path)?;
+        result
     }
 
     fn write_at_end(&self, bytes: &[u8]) -> io::Result<()> {

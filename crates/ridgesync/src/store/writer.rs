@@ -1,7 +1,7 @@
 //! The connection that writes: its transaction, and the files that follow each commit.
 
 use std::fs::{self, File};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
@@ -34,6 +34,8 @@ pub(super) struct StoreWriter {
     connection: Connection,
     /// Dropped after `connection`, since closing any descriptor of the file releases SQLite's POSIX locks.
     pub database_file: File,
+    /// Dropped after `connection`, which frees the inode of the write-ahead log.
+    _spare_file: Option<SpareFile>,
     transaction: DatabaseTransaction,
     staged: Contents,
     pub committed: Contents,
@@ -53,6 +55,15 @@ pub(super) struct StoreWriter {
     /// Whether the next commit must raise the format version, so that an older release refuses the store.
     has_old_format: bool,
     medium: Medium,
+}
+
+/// Creates the file `SPARE_FILE_NAME` at a stop, in case the start has used its inode.
+struct SpareFile(PathBuf);
+
+impl Drop for SpareFile {
+    fn drop(&mut self) {
+        let _ = open_private_file(&self.0);
+    }
 }
 
 #[derive(PartialEq)]
@@ -145,6 +156,7 @@ impl StoreWriter {
             database_length: database::get_database_length(&connection)?,
             connection,
             database_file,
+            _spare_file: Some(SpareFile(directory.join(SPARE_FILE_NAME))),
             transaction: DatabaseTransaction::Idle,
             staged: contents.clone(),
             committed: contents,
@@ -183,6 +195,7 @@ impl StoreWriter {
             database_length: 0,
             connection,
             database_file: empty_file,
+            _spare_file: None,
             transaction: DatabaseTransaction::Idle,
             staged: contents.clone(),
             committed: contents,

@@ -413,6 +413,9 @@ impl EventLoop {
         if let Delivery::Damaged(range) = delivery {
             tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
             self.counts.count_damage();
+            if self.config.is_archive {
+                self.store().set_loss_marker(true).inspect_err(|_| self.replica().roll_back())?;
+            }
         }
         if let Delivery::Archived(cut) = &delivery {
             self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
