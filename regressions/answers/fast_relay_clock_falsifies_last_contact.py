@@ -6,6 +6,7 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import complete_meeting
 from support.operations import build_supply
+from support.testbed import wait_until
 
 HOUR_S = 3600
 fleet = Fleet()
@@ -14,7 +15,10 @@ courier, tablet = fleet.add_node("courier"), fleet.add_node("tablet")
 
 
 def set_time(hour_count):
-    for node in (archive, courier, tablet):
+    nodes = (archive, courier, tablet)
+    # The dialed node can end its session after the dialer, and would date that contact by the new time.
+    assert wait_until(lambda: not any(node.get_status()["sessions"] for node in nodes), timeout_s=60) is not None
+    for node in nodes:
         error_s = 24 * HOUR_S if node is courier and not IS_CONTROL else 0
         node.send_request("PUT", "/v1/clock", {"offset_s": hour_count * HOUR_S + error_s})
 
