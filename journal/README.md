@@ -252,6 +252,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
 | [archives-complete-without-history](bug-archives-complete-without-history.md) | A complete meeting of two archives left out the listener's archived transactions |
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
+| [bad-last-page-stops-mirror](bug-bad-last-page-stops-mirror.md) | A mirror with a bad last page took no more commits |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-link-counts](bug-bad-sector-in-link-counts.md) | A bad sector in the day's link counts made status, export and revoke fail |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
@@ -458,7 +459,12 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [heads-before-write-off-skip-edit](bug-heads-before-write-off-skip-edit.md) | A crew mate that had not heard of a write-off sent half of a transaction |
 | [stale-relay-withholds-shared-board](bug-stale-relay-withholds-shared-board.md) | A stale relay served its own outdated copy of a board instead of the later snapshot that it carried |
 | [downloaded-names-lack-stamps](bug-downloaded-names-lack-stamps.md) | A downloaded name lost to an earlier rename |
+| [memory-archive-serves-no-editor](bug-memory-archive-serves-no-editor.md) | Open: an archive that is rebuilt in memory serves no tablet that has an edit |
 | [own-writes-reset-lag](bug-own-writes-reset-lag.md) | A tablet that kept writing never noticed that it stayed behind |
+| [rebuilt-archive-dates-tablet](bug-rebuilt-archive-dates-tablet.md) | A rebuilt archive dated a stale tablet as current |
+| [restart-keeps-board-mirror-growth](bug-restart-keeps-board-mirror-growth.md) | After a restart on a full disk, the board mirror kept the reserve's space |
+| [second-rebuild-shows-empty-boards](bug-second-rebuild-shows-empty-boards.md) | A second rebuild showed an archive's lost boards as empty |
+| [second-start-without-inodes](bug-second-start-without-inodes.md) | Without free inodes, a node started only once |
 | [stale-crew-stalls-in-short-windows](bug-stale-crew-stalls-in-short-windows.md) | A stale crew that gave relays its boards stalled in interrupted meetings |
 | [stale-tablet-stalls-beside-current-mate](bug-stale-tablet-stalls-beside-current-mate.md) | Open: a stale tablet beside a current crew mate stays stale in interrupted meetings |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
@@ -469,6 +475,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
 | [successor-deletes-merged-namesake](bug-successor-deletes-merged-namesake.md) | The successor of a task of 0.3.0 deleted its merged namesake |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
+| [tablet-depends-on-lost-relay-data](bug-tablet-depends-on-lost-relay-data.md) | Open: a rebuilt tablet depends on a transaction that it has only relayed |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
 | [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |
 | [transfer-skips-reissue](bug-transfer-skips-reissue.md) | A state transfer across a written-off id made a tablet skip its reissue |
