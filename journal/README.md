@@ -126,6 +126,10 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [namesakes-exchange-operations](bug-namesakes-exchange-operations.md) | A move, edit or delete of a task of 0.3.0 reached its namesake |
 | [outdated-archive-join](bug-outdated-archive-join.md) | Open: a tablet leaves a closed board that it has joined from an outdated archive |
 | [own-edit-ties-with-write-back](bug-own-edit-ties-with-write-back.md) | A tablet's own edit tied with an archive's write-back of its retry |
+| [partial-holders-separate-in-part](bug-partial-holders-separate-in-part.md) | Open: without an archive, partial holders lose, double or misplace a task of 0.3.0 |
+| [reissue-misdirects-edits-of-twins](bug-reissue-misdirects-edits-of-twins.md) | Open: a write-off and its reissue lose or misdirect an edit of a twin of 0.3.0 |
+| [relay-gives-written-off-name](bug-relay-gives-written-off-name.md) | Open: a holder takes a written-off name from a relay |
+| [retitled-twin-stays-on-two-boards](bug-retitled-twin-stays-on-two-boards.md) | A task of 0.3.0 with a twin stayed on two boards, or survived its delete |
 | [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
 | [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
 | [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |
@@ -143,6 +147,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [created-board-joining-after-damage](bug-created-board-joining-after-damage.md) | K13: after damage, a board that the device had created was `joining` on every device |
 | [commit-acknowledged-without-mirror](bug-commit-acknowledged-without-mirror.md) | K14: commits were acknowledged without a durable copy in the mirror |
 | [stale-commit-count-hides-log-damage](bug-stale-commit-count-hides-log-damage.md) | K15: a stale `commit-count` hid damage to the write-ahead log |
+| [twins-stay-pending-without-archive](bug-twins-stay-pending-without-archive.md) | Open: twins of 0.3.0 with different titles stay pending until an archive has them |
+| [unknown-past-redirects-operations](bug-unknown-past-redirects-operations.md) | An edit or a delete of a task of 0.3.0 went to its namesake after a long log or a write-off |
 | [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | A task of 0.3.0 showed twice until an archive's repair arrived |
 | [write-off-erases-fields](bug-write-off-erases-fields.md) | K16: the write-off of a move erased the task's other fields |
 | [two-write-offs-erase-fields](bug-two-write-offs-erase-fields.md) | K17: two write-offs erased the fields of a task that neither touched |
@@ -205,6 +211,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [history-claims-completeness](bug-history-claims-completeness.md) | K72: history said `is_complete` while transactions were missing |
 | [history-names-winner-as-loser](bug-history-names-winner-as-loser.md) | K73: history named a conflict's winner as its loser |
 | [history-of-upgraded-task-is-cut](bug-history-of-upgraded-task-is-cut.md) | K74: the history of a task of release 0.3 lost its past |
+| [write-off-restores-values-of-twin](bug-write-off-restores-values-of-twin.md) | After a write-off, a task of 0.3.0 got the values of its twin |
+| [written-off-merge-duplicates-task](bug-written-off-merge-duplicates-task.md) | The write-off of a move that had merged two tasks of 0.3.0 left the other one doubled |
 | [written-off-value-without-archive](bug-written-off-value-without-archive.md) | Without an archive, a task that needed a written-off value stayed pending |
 | [wrong-last-change](bug-wrong-last-change.md) | K75: `last_change` named the wrong transaction |
 | [join-by-outdated-name](bug-join-by-outdated-name.md) | K76: a sync joined boards by outdated names |

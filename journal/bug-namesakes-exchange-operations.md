@@ -15,7 +15,7 @@ Random histories of 1,200 ids on real nodes had 109 faults on 159c865, and none 
 The item model then found a list of lost moves that depended on the order: two slots counted as related by an unmarked losing key. Only marks and the winner count now.
 
 **Left.** A device of 0.4.0 still lets a succession beat a later move. Nothing is separated among slots that also had a supply or another incarnation of the id, or after a write-off that leaves an operation without a task. The walks of causal pasts read at most 131,072 entries for one id.
-Beyond that, an author counts as having seen every operation with a lower stamp.
+Beyond that, [nothing is separated](bug-unknown-past-redirects-operations.md) if the task of an operation is in doubt.
 
 **Test.** `tests/items/namesake_model.rs`, in which 302 of 10,000 executions with one archive failed before. `successor_takes_move_of_namesake`, `deleted_namesake_replaces_task`, `namesake_revives_deleted_task`,
 `namesake_makes_earlier_move_win`, `shared_destination_loses_namesake` and `correction_reverts_edit_of_successor`.

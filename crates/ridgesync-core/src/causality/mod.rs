@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
-pub(crate) use self::precedence::select_outside_past;
+pub(crate) use self::precedence::{select_outside_past, select_outside_proven_past};
 pub(crate) use self::prefix::select_prefix_by_stamp;
 use crate::store::{StoreError, StoreReader};
 use crate::{Cut, Dot, DotRange, DotSet, WriterId};

@@ -8,6 +8,7 @@ use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, m
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
 use super::shared_log::SharedLog;
 use super::succession::{FIRST_SUCCESSOR_GENERATION, build_takeover, is_losing_successor};
+use super::task_histories::select_connected;
 use super::{
     Address, Birth, BoardMap, Content, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
     SlotData, StampedField, ValueRef, collect_slices,
@@ -255,6 +256,14 @@ fn restore_values(
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
     let is_key_shared = slot.birth == Birth::Unknown
         && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp(0)).is_none();
+    // The values of two tasks from one transaction have equal stamps.
+    let connected = select_connected(log.iter().filter(|_| is_key_shared), board, slot.birth);
+    let connected_values = BTreeSet::from_iter(
+        connected
+            .into_iter()
+            .flat_map(list_versions)
+            .map(|Version { field, .. }| (field.name, field.stamp, field.value)),
+    );
     let is_shown_substitute = |logged: &LoggedOperation<'_>| {
         find_unmarked_substitute(logged, log)
             .is_some_and(|name| slot.content.get_stamp(name) == Some(logged.stamp))
@@ -291,7 +300,13 @@ fn restore_values(
         }
         let value = (candidates.clone().map(|version| version.field))
             .filter(|field| Some(field.stamp) == latest_stamp && is_latest(field.value))
-            .max_by_key(|field| (field.arrival, field.value))
+            .max_by_key(|field| {
+                (
+                    connected_values.contains(&(field.name, field.stamp, field.value)),
+                    field.arrival,
+                    field.value,
+                )
+            })
             .map_or(ValueRef::Null, |field| field.value);
         let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
         // With an arrival above the winning key, the next move might not take the value along.

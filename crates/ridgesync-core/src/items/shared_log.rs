@@ -1,5 +1,7 @@
 //! Tells from the values of moves whether only one task without a birth has reached a slot.
 
+use std::collections::BTreeSet;
+
 use super::Effect;
 use super::restoration::LoggedOperation;
 use crate::{BoardId, Stamp};
@@ -41,7 +43,7 @@ impl<'l, 'a> SharedLog<'l, 'a> {
         find_only_value(arrivals.map(|logged| self.find_origin(logged))).flatten()
     }
 
-    /// The origin of the task that `logged` creates or brings to its board, if only one create fits its values.
+    /// The origin of the task that `logged` creates or brings to its board, if only one create fits its values and its moves.
     pub fn find_origin(&self, logged: &LoggedOperation<'_>) -> Option<BoardId> {
         let content = match &logged.operation.effect {
             Effect::Create { .. } => return Some(logged.board),
@@ -56,7 +58,31 @@ impl<'l, 'a> SharedLog<'l, 'a> {
             }),
             _ => false,
         });
-        find_only_value(creates.map(|create| create.board))
+        let origins = creates.map(|create| create.board);
+        find_only_value(origins.clone()).or_else(|| {
+            let sources = self.collect_sources(logged)?;
+            find_only_value(origins.filter(|origin| sources.contains(origin)))
+        })
+    }
+
+    /// The boards from which a chain of moves leads to `arrival`. It is `None` if a write-off has removed the start of one.
+    fn collect_sources(&self, arrival: &LoggedOperation<'_>) -> Option<BTreeSet<BoardId>> {
+        let earlier = self.operations.iter().filter(|logged| logged.entry.1 <= arrival.entry.1);
+        let list_departures = |board| {
+            earlier.clone().filter(
+                move |logged| matches!(logged.operation.effect, Effect::MoveOut { to, .. } if to == board),
+            )
+        };
+        let mut unvisited =
+            Vec::from_iter(list_departures(arrival.board).filter(|logged| logged.entry == arrival.entry));
+        let mut sources = BTreeSet::new();
+        while let Some(departure) = unvisited.pop() {
+            if sources.insert(departure.board) {
+                earlier.clone().find(|logged| logged.board == departure.board && logged.is_arrival())?;
+                unvisited.extend(list_departures(departure.board));
+            }
+        }
+        Some(sources)
     }
 }
 

@@ -48,16 +48,14 @@ pub(crate) fn has_several_origins<'a>(log: impl Iterator<Item = LoggedOperation<
 
 impl<'l, 'a> ConnectedLog<'l, 'a> {
     /// The part of `log`, the operations on one id, that is connected with the slot of `birth` on `board`. It is `None`
-    /// unless it has the creates of several tasks of one incarnation. Release 0.3 lets a greater incarnation replace a task.
+    /// unless it has a separation or the creates of several tasks, all of one incarnation.
+    /// Release 0.3 lets a greater incarnation replace a task.
     pub fn new(
         log: impl Iterator<Item = &'l LoggedOperation<'a>>,
         board: BoardId,
         birth: Birth,
     ) -> Option<Self> {
-        let mut operations =
-            Vec::from_iter(log.filter(|logged| logged.operation.birth.is_from_earlier_release()));
-        let groups = collect_connected_groups(&operations, get_group(birth, board));
-        operations.retain(|logged| groups.contains(&get_group(logged.operation.birth, logged.board)));
+        let mut operations = select_connected(log, board, birth);
         operations.sort_by_key(|logged| (logged.entry.1, logged.entry.0, logged.is_arrival(), logged.board));
         let mut creates = operations.iter().filter(|logged| is_create(logged));
         let first = creates.next()?;
@@ -70,7 +68,11 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
                     || logged.operation.incarnation == first.operation.incarnation
             }
         };
-        (creates.any(|create| create.board != first.board) && operations.iter().all(is_supported))
+        // A write-off can remove the move that connected a separated task with the others.
+        let generation = get_separated_generation(first.board);
+        let was_shared = creates.any(|create| create.board != first.board)
+            || operations.iter().any(|logged| logged.operation.birth.generation() == generation);
+        (was_shared && operations.iter().all(is_supported))
             .then(|| Self { operations, unseen: BTreeMap::new() })
     }
 
@@ -80,6 +82,7 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
         &mut self,
         mut select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
     ) -> Result<(), E> {
+        let mut known_indexes = Vec::new();
         for (index, logged) in self.operations.iter().enumerate() {
             let head = logged.entry.0;
             if logged.operation.effect.is_maintenance()
@@ -88,19 +91,40 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
             {
                 continue;
             }
-            // A walk back to a create is long. One on another board has not changed the author's slot.
-            let earlier = self.operations[..index].iter();
-            let arrival_count =
-                earlier.clone().filter(|other| other.board == logged.board && other.is_arrival()).count();
-            let earlier = earlier
-                .filter(|other| !is_create(other) || (other.board == logged.board && arrival_count > 1));
-            let unseen = select_unseen(head, &Vec::from_iter(earlier.map(|other| other.entry)))?;
-            self.unseen.extend(unseen.map(|dots| (head, BTreeSet::from_iter(dots))));
+            let mut candidates = self.list_candidates(index);
+            // An entry inherits the causal past of one that it follows, so that the walks do not overlap.
+            let get_entry = |index: usize| self.operations[index].entry;
+            let own_index = known_indexes.iter().rfind(|other| get_entry(**other).0.writer == head.writer);
+            for &other_index in known_indexes.last().into_iter().chain(own_index) {
+                let entry = get_entry(other_index);
+                if select_unseen(head, &[entry])?.is_some_and(|unseen| unseen.is_empty()) {
+                    let examined = BTreeSet::from_iter(self.list_candidates(other_index));
+                    candidates.retain(|other| {
+                        !examined.contains(other) || self.unseen[&entry.0].contains(&other.0)
+                    });
+                    break;
+                }
+            }
+            if let Some(dots) = select_unseen(head, &candidates)? {
+                self.unseen.insert(head, BTreeSet::from_iter(dots));
+                known_indexes.push(index);
+            }
         }
         Ok(())
     }
 
-    /// The history of each task. It is `None` if a write-off has left an operation without one.
+    /// The earlier entries that can decide which task the author of the operation at `index` saw.
+    fn list_candidates(&self, index: usize) -> Vec<(Dot, Stamp)> {
+        // A walk back to a create is long. One on another board has not changed the author's slot.
+        let (board, earlier) = (self.operations[index].board, self.operations[..index].iter());
+        let arrival_count =
+            earlier.clone().filter(|other| other.board == board && other.is_arrival()).count();
+        let earlier =
+            earlier.filter(|other| !is_create(other) || (other.board == board && arrival_count > 1));
+        earlier.map(|other| other.entry).collect()
+    }
+
+    /// The history of each task. It is `None` if the task of an operation is unknown.
     pub fn trace_tasks(&self) -> Option<TaskHistories<'a>> {
         let (mut tasks, mut origin) = (TaskHistories::new(), BoardId::default());
         for (index, logged) in self.operations.iter().enumerate() {
@@ -122,12 +146,12 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
                 Effect::Update { .. } => {
                     key = None;
                     if !self.continues_edit(index) {
-                        origin = self.identify_task(&tasks, index, &self.replay_slot(index).content)?;
+                        origin = self.identify_addressed_task(&tasks, index)?;
                     }
                 }
                 _ if effect.is_delete() && !self.is_succession(logged) => {
                     key = Some(Location::new(None, logged.stamp));
-                    origin = self.identify_task(&tasks, index, &self.replay_slot(index).content)?;
+                    origin = self.identify_addressed_task(&tasks, index)?;
                 }
                 Effect::Repair { locations, .. }
                     if is_write_back(logged) && logged.stamp < logged.entry.1 =>
@@ -182,13 +206,8 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
     fn replay_slot(&self, index: usize) -> SlotData<'a> {
         let logged = self.operations[index];
         let mut slot = SlotData { birth: logged.operation.birth, ..SlotData::default() };
-        // A repair that the author has not seen can bring the values of another task.
-        let has_repairs = self.unseen.contains_key(&logged.entry.0);
         for (other_index, other) in self.operations[..index].iter().enumerate() {
-            if has_same_slot(other, logged)
-                && self.may_have_seen(index, other_index)
-                && (has_repairs || !other.operation.effect.is_maintenance())
-            {
+            if has_same_slot(other, logged) && self.may_have_seen(index, other_index) {
                 slot.apply(other.board, other.entry.1, &other.operation);
             }
         }
@@ -207,6 +226,38 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
         keys.max_by_key(|(_, key)| key.rank()).is_some_and(|(other_index, key)| {
             key.board.is_some() && has_same_slot(self.operations[*other_index], self.operations[index])
         }) && !(0..index).any(is_separation)
+    }
+
+    /// The origin of the task that the author of the edit or the delete at `index` saw.
+    fn identify_addressed_task(&self, tasks: &TaskHistories<'_>, index: usize) -> Option<BoardId> {
+        let logged = self.operations[index];
+        let is_separated =
+            |origin: &&BoardId| logged.operation.birth.generation() == get_separated_generation(**origin);
+        if let Some(origin) = tasks.keys().find(is_separated) {
+            return Some(*origin);
+        }
+        let select_by_arrival = |is_selected: &dyn Fn(usize) -> bool| {
+            let is_arrival = |&(other_index, key): &(usize, Location)| {
+                key.board.is_some()
+                    && has_same_slot(self.operations[other_index], logged)
+                    && is_selected(other_index)
+            };
+            Vec::from_iter(tasks.keys().copied().filter(|origin| tasks[origin].keys.iter().any(is_arrival)))
+        };
+        // Without the causal past, a replay can show any task that has reached the slot.
+        if !self.unseen.contains_key(&logged.entry.0) {
+            let [origin] = select_by_arrival(&|_| true)[..] else { return None };
+            return Some(origin);
+        }
+        // If the proven past leaves the slot empty, the author saw an arrival in or before a written-off entry.
+        let slot = self.replay_slot(index);
+        let is_unproven =
+            |other_index| !slot.is_located(logged.board) && !self.may_have_seen(index, other_index);
+        match select_by_arrival(&is_unproven)[..] {
+            [] => self.identify_task(tasks, index, &slot.content),
+            [origin] => Some(origin),
+            _ => None,
+        }
     }
 
     /// The origin of the task that the author of the operation at `index` saw in its slot, with `content`.
@@ -280,6 +331,19 @@ impl<'a> TaskHistory<'a> {
             .map(|field| (field.name, field))
             .collect()
     }
+}
+
+/// The operations of `log`, which are on one id, that are connected with the slot of `birth` on `board`.
+pub(super) fn select_connected<'l, 'a>(
+    log: impl Iterator<Item = &'l LoggedOperation<'a>>,
+    board: BoardId,
+    birth: Birth,
+) -> Vec<&'l LoggedOperation<'a>> {
+    let mut operations =
+        Vec::from_iter(log.filter(|logged| logged.operation.birth.is_from_earlier_release()));
+    let groups = collect_connected_groups(&operations, get_group(birth, board));
+    operations.retain(|logged| groups.contains(&get_group(logged.operation.birth, logged.board)));
+    operations
 }
 
 fn get_group(birth: Birth, board: BoardId) -> SlotGroup {

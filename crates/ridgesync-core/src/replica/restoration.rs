@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use crate::causality::select_outside_past;
+use crate::causality::select_outside_proven_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
     build_orphan_repair, build_proven_takeover, build_restoration, build_separation, build_value_restoration,
@@ -244,12 +244,15 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.repair_inconsistent_tasks()?;
+        let reissued_dots = self.state.compute_reissued_dots();
         for _ in 0..MAX_RESTORATION_COUNT {
             while !self.continue_search(search)? {}
             let (log, mut remaining_count) =
                 (Vec::from_iter(search.list_operations(target.1.id)), MAX_SCANNED_COUNT.into());
             let mut slices = build_separation(&self.state.boards, target, log.iter(), |head, earlier| {
-                select_outside_past(&self.store, head, earlier, &mut remaining_count)
+                select_outside_proven_past(&self.store, head, earlier, &mut remaining_count, |dot| {
+                    self.list_written_off_past(head, dot, reissued_dots.get_dot(dot)).map(Some)
+                })
             })?;
             if slices.is_empty() {
                 break;
@@ -257,6 +260,19 @@ impl<S: Store> Replica<S> {
             self.append_restoration(&mut slices, now)?;
         }
         Ok(())
+    }
+
+    /// The entries that the author of `head` has seen by having the written-off `dot` in its causal past.
+    fn list_written_off_past(&self, head: Dot, dot: Dot, reissue: Dot) -> Result<Vec<Dot>, StoreError> {
+        // Another device can have seen only the placeholder.
+        if head.writer.device() == dot.writer.device() && self.state.whole.contains(reissue) {
+            return Ok(vec![reissue]);
+        }
+        let mut dependencies = Vec::new();
+        self.store.scan_dots(&DotSet::from_iter([reissue]), &mut |entry| {
+            dependencies.extend(entry.dependencies())
+        })?;
+        Ok(dependencies)
     }
 
     /// The next entry that the slot `target` needs. `log` has the operations on its key, and `namesake_log` the others on its id.

@@ -1,0 +1,45 @@
+from support.case import IS_CONTROL, check_condition
+from support.clocks import DAY_S, set_clocks, set_clocks_and_wait
+from support.fleet import Fleet
+from support.meetings import add_holder, sync_through
+from support.operations import build_create, build_move
+from support.upgrades import upgrade_nodes, use_previous_release
+
+if not IS_CONTROL:
+    use_previous_release()
+fleet = Fleet()
+founder = fleet.add_node("founder", is_archive=False)
+boards = dict(zip("VWXYZ", sorted(founder.create_board(name) for name in "abcde"), strict=True))
+origins = [boards[name] for name in "VX"]
+creates = [build_create(board, "1", {"title": f"T{index}", "s": "open"}) for index, board in enumerate(origins)]
+for create in creates:
+    founder.commit_operations(create)
+held = {"alice": "WXY", "bob": "VWX", "carol": "VXYZ"}
+tablets = alice, bob, carol = [add_holder(fleet, name, founder, *map(boards.get, held[name])) for name in held]
+upgrade_nodes(*fleet.nodes)
+
+
+def commit_on_task(offset_s, node, title, name, build_operation, *arguments, **fields):
+    set_clocks(fleet, offset_s)
+    item = next(key for key, task in node.read_items(boards[name]).items() if task["fields"]["title"] == title)
+    node.commit_operations(build_operation(boards[name], item, *arguments, **fields))
+
+
+def list_tasks(node, names):
+    items = [(name, item["fields"]) for name in names for item in node.read_items(boards[name]).values()]
+    return sorted((fields["title"], name, fields.get("s")) for name, fields in items)
+
+
+commit_on_task(60, alice, "T1", "X", build_move, boards["W"])
+commit_on_task(180, alice, "T1", "W", build_move, boards["Y"])
+commit_on_task(240, bob, "T0", "V", build_move, boards["W"])
+commit_on_task(300, carol, "T0", "V", build_move, boards["Z"])
+commit_on_task(420, alice, "T1", "Y", build_move, boards["X"])
+for day in (1, 5, 9):
+    set_clocks_and_wait(fleet, day * DAY_S)
+    sync_through(alice, bob, carol)
+    sync_through(bob, carol)
+expected = [("T0", "Z", "open"), ("T1", "X", "open")]
+shown = {node.name: list_tasks(node, held[node.name]) for node in tablets}
+is_correct = all(shown[name] == [task for task in expected if task[1] in held[name]] for name in held)
+check_condition(is_correct, f"expected {expected}, got {shown}")
