@@ -123,6 +123,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [expiry-destroys-live-task](bug-expiry-destroys-live-task.md) | K1: an archive's expiry destroyed a live task on every device |
 | [fast-peer-keeps-retry](bug-fast-peer-keeps-retry.md) | Another device's fast clock made a retry stay |
 | [history-invents-suffix](bug-history-invents-suffix.md) | History listed a suffix that no device had shown |
+| [namesake-blocks-write-back](bug-namesake-blocks-write-back.md) | A retry stayed because of a task with the same id on another board |
 | [namesakes-exchange-operations](bug-namesakes-exchange-operations.md) | A move, edit or delete of a task of 0.3.0 reached its namesake |
 | [outdated-archive-join](bug-outdated-archive-join.md) | Open: a tablet leaves a closed board that it has joined from an outdated archive |
 | [own-edit-ties-with-write-back](bug-own-edit-ties-with-write-back.md) | A tablet's own edit tied with an archive's write-back of its retry |
@@ -130,6 +131,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [reissue-misdirects-edits-of-twins](bug-reissue-misdirects-edits-of-twins.md) | Open: a write-off and its reissue lose or misdirect an edit of a twin of 0.3.0 |
 | [relay-gives-written-off-name](bug-relay-gives-written-off-name.md) | Open: a holder takes a written-off name from a relay |
 | [retitled-twin-stays-on-two-boards](bug-retitled-twin-stays-on-two-boards.md) | A task of 0.3.0 with a twin stayed on two boards, or survived its delete |
+| [retried-replacement-loses-edits](bug-retried-replacement-loses-edits.md) | Open: a retried delete and create of one id destroys the live item |
+| [retry-names-other-birth](bug-retry-names-other-birth.md) | Open: a retry is not recognized if one of its items has been replaced |
 | [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
 | [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
 | [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |
@@ -150,6 +153,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [twins-stay-pending-without-archive](bug-twins-stay-pending-without-archive.md) | Open: twins of 0.3.0 with different titles stay pending until an archive has them |
 | [unknown-past-redirects-operations](bug-unknown-past-redirects-operations.md) | An edit or a delete of a task of 0.3.0 went to its namesake after a long log or a write-off |
 | [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | A task of 0.3.0 showed twice until an archive's repair arrived |
+| [write-back-beats-later-delete](bug-write-back-beats-later-delete.md) | Open: an archive's write-back beats a delete in the second of a retried move |
 | [write-off-erases-fields](bug-write-off-erases-fields.md) | K16: the write-off of a move erased the task's other fields |
 | [two-write-offs-erase-fields](bug-two-write-offs-erase-fields.md) | K17: two write-offs erased the fields of a task that neither touched |
 | [write-off-duplicates-task](bug-write-off-duplicates-task.md) | K18: the write-off of a move left its task on two boards |

@@ -165,9 +165,11 @@ impl RetryLog {
             if !retry.has_new_item && !retry.writes.iter().any(|(target, _)| winners.contains_key(target)) {
                 continue;
             }
-            let items = BTreeSet::from_iter(
-                retry.writes.iter().map(|(target, _)| (&target.id, target.to_item().board)),
-            );
+            let items = BTreeSet::from_iter(retry.writes.iter().map(|(target, _)| {
+                // Tasks that were created on different boards are unrelated, whatever their ids.
+                let first_board = target.birth.board().filter(|_| target.birth.is_from_create());
+                (&target.id, target.to_item().board, first_board)
+            }));
             let mut merged = (items.clone(), vec![retry]);
             for mut group in groups.extract_if(.., |(other, _)| !other.is_disjoint(&items)) {
                 group.0.extend(merged.0);

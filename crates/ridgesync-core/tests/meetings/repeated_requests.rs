@@ -354,7 +354,11 @@ impl History {
 
     /// Checks that each task is on at most one board, and that its move and its `status` are from one transaction.
     fn check_tasks(&self, device: usize) {
-        for item in TASKS {
+        self.check_selected_tasks(device, TASKS);
+    }
+
+    fn check_selected_tasks<'a>(&self, device: usize, items: impl IntoIterator<Item = &'a str>) {
+        for item in items {
             let copies = self.list_copies(device, item);
             assert!(copies.len() <= 1, "device {device} shows {copies:?}");
             for (board, fields) in copies {
@@ -531,7 +535,7 @@ fn run_unseen_history(seed: u64) -> usize {
             let request = history.requests[index].clone();
             if history.commit(TABLET, &request, &index.to_string(), true) {
                 retry_count += 1;
-                repeated.extend(request.as_array().unwrap().clone());
+                repeated.push(request.as_array().unwrap().clone());
             }
         }
     }
@@ -550,18 +554,31 @@ fn run_unseen_history(seed: u64) -> usize {
         let location = (operation["item"].as_str().unwrap().to_owned(), LOCATION.to_owned());
         operation["op"] == "create" || (operation["op"] != "set" && history.expected[&location].is_null())
     };
-    if repeated.iter().any(needs_delete) {
-        for ((item, _), _) in
-            history.expected.iter().filter(|((_, name), value)| name == LOCATION && !value.is_null())
+    // Such a retry stays, with the retries that share an item with it. All other items are checked exactly.
+    let get_item = |operation: &Value| operation["item"].as_str().unwrap().to_owned();
+    let mut kept_items = BTreeSet::new();
+    for request in repeated.iter().cycle().take(repeated.len().pow(2)) {
+        if request
+            .iter()
+            .any(|operation| needs_delete(operation) || kept_items.contains(&get_item(operation)))
         {
-            let is_deleted =
-                repeated.iter().any(|operation| operation["op"] == "delete" && operation["item"] == **item);
-            assert!(is_deleted || !history.list_copies(ARCHIVE, item).is_empty(), "{item} is on no board");
+            kept_items.extend(request.iter().map(get_item));
         }
-    } else {
-        history.check_tasks(ARCHIVE);
-        history.check_outcome(true);
     }
+    for ((item, _), _) in
+        history.expected.iter().filter(|((_, name), value)| name == LOCATION && !value.is_null())
+    {
+        // A delete that stays loses a live item (`retried_replacement_resets_supply`).
+        let is_deleted = kept_items.contains(item)
+            && repeated
+                .iter()
+                .flatten()
+                .any(|operation| operation["op"] == "delete" && operation["item"] == **item);
+        assert!(is_deleted || !history.list_copies(ARCHIVE, item).is_empty(), "{item} is on no board");
+    }
+    history.check_selected_tasks(ARCHIVE, TASKS.into_iter().filter(|item| !kept_items.contains(*item)));
+    history.expected.retain(|(item, _), _| !kept_items.contains(item));
+    history.check_outcome(true);
     let cut = history.fleet.replicas[ARCHIVE].view().visible_cut().clone();
     history.fleet.restart(ARCHIVE);
     history.fleet.meet_all();
@@ -678,4 +695,22 @@ fn a_copy_behind_a_stamp_is_the_first_commit_only_for_the_edits_that_follow_it()
         let expected = if is_retry_slow { "request" } else { "edit" };
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(expected))));
     }
+}
+
+/// An expected failure: `journal/bug-write-back-beats-later-delete.md`.
+#[test]
+#[should_panic(expected = "the deleted task has returned")]
+fn a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive() {
+    let (mut fleet, backup) = create_searching_fleet();
+    let other = fleet.add_device("XYZ");
+    let (request, edit) = (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'Z'));
+    commit_history(&mut fleet, &[(TABLET, &request)]);
+    commit_request(&mut fleet, MATE, &edit, "edit");
+    fleet.run_meeting(MATE, ARCHIVE, true);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.run_meeting(other, TABLET, true);
+    fleet.commit(other, build_delete(&fleet, 'Y', "t"));
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, true));
+    assert_eq!(find_outcome(&mut fleet, "t"), None, "the deleted task has returned");
 }
