@@ -466,6 +466,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [null-filter-matches-count](bug-null-filter-matches-count.md) | `null` in a filter matched a supply that has that count |
 | [rebuilt-archive-dates-older-state](bug-rebuilt-archive-dates-older-state.md) | A rebuilt archive dated its emptied boards as current |
 | [rebuilt-relay-cannot-join](bug-rebuilt-relay-cannot-join.md) | A rebuilt relay joined no board, and its commits were held back |
+| [live-uplink-ignores-new-demand](bug-live-uplink-ignores-new-demand.md) | A live uplink did not download what distant tablets had begun to need |
+| [live-tablet-delays-snapshot-request](bug-live-tablet-delays-snapshot-request.md) | Open: a tablet in a chain of live sessions asks for snapshots late |
 | [second-restore-confirms-holder](bug-second-restore-confirms-holder.md) | Open: after two restores, a holder is listed as showing a transaction that it lacks |
 | [slow-clock-dates-download](bug-slow-clock-dates-download.md) | A relay with a slow clock dropped its latest download when the clock was corrected |
 | [heads-before-write-off-skip-edit](bug-heads-before-write-off-skip-edit.md) | A crew mate that had not heard of a write-off sent half of a transaction |
