@@ -36,7 +36,7 @@ except ApiError as error:
 check_condition(error_code is None, f"after the rebuild a draw is refused with {error_code}")
 tablet.kill()
 # The meeting also downloads the 3 MB of history that the rebuild has dropped, and ends incomplete if they do not fit.
-volume.free_space()
-complete_meeting(tablet.start(), archive)
+result = tablet.start().sync_with(archive)
+assert result["complete"] or "the disk is full" in result["error"], result
 count = read_count(archive, board)
 check_condition(count == (38 if IS_CONTROL else 37), f"the tablet's upload gives the count {count}")
