@@ -121,10 +121,6 @@ impl Components {
                     channel.send(Message::LinkMeasured { is_uplink });
                     self.opening.remember_class(is_uplink, inputs, channel);
                 }
-                inputs
-                    .hub
-                    .lock_partial_measurements()
-                    .insert(inputs.config.peer, channel.link.get_partial_measurement());
                 channel.sets.record_ack(channel.link.acked_bytes);
             }
             Message::LinkMeasured { is_uplink } => {

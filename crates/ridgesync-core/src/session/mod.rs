@@ -74,9 +74,6 @@ impl Session {
         let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
         let mut channel =
             Channel::new(Link::new(&config, state.is_archive, now_ms), encoding, Arc::new(WireCodec));
-        channel.link.resume_measurement(
-            hub.lock_partial_measurements().get(&config.peer).copied().unwrap_or_default(),
-        );
         let reassembly = Reassembly::load(context.store, config.peer, state.is_archive);
         let opening = Opening::start(
             &create_inputs(&config, &hub, context),

@@ -47,7 +47,9 @@ impl Opening {
         // The same peer at about the same round trip is probably behind the same link, which saves measuring it again.
         let remembered_ms: Option<u64> =
             config.is_dialer.then(|| CacheKey::UplinkRoundTrip(config.peer).load_value(store)).flatten();
-        if remembered_ms.is_some_and(|round_trip_ms| channel.link.matches_uplink(round_trip_ms)) {
+        if remembered_ms.is_some_and(|round_trip_ms| {
+            channel.link.is_uplink() && 2 * config.round_trip_ms >= round_trip_ms
+        }) {
             channel.link.record_class(true);
             channel.send(Message::LinkMeasured { is_uplink: true });
         }

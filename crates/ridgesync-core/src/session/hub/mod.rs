@@ -24,8 +24,7 @@ use self::transfer_groups::TransferGroups;
 pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
-use super::link::PartialMeasurement;
-use crate::{DeviceId, DotSet};
+use crate::DotSet;
 
 /// Coordinates the sessions of one device. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -46,7 +45,6 @@ struct Shared {
     planned_bytes: PlannedBytes,
     catch_up_bytes: PlannedBytes,
     large_pieces: LargePieces,
-    partial_measurements: Mutex<BTreeMap<DeviceId, PartialMeasurement>>,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
 
@@ -101,10 +99,6 @@ impl Registration {
 
     pub fn lock_reported_boards(&self) -> MutexGuard<'_, ReportedBoards> {
         lock(&self.hub.0.reported_boards)
-    }
-
-    pub fn lock_partial_measurements(&self) -> MutexGuard<'_, BTreeMap<DeviceId, PartialMeasurement>> {
-        lock(&self.hub.0.partial_measurements)
     }
 
     pub fn get_planned_bytes(&self) -> &PlannedBytes {

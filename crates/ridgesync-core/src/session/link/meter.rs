@@ -12,10 +12,7 @@ const MIN_ACK_COUNT: u32 = 4;
 /// A measurement leaves out its first wait of this length, so that one pause of the peer does not decide.
 const MIN_PAUSE_MS: u64 = 1_000;
 
-/// A shorter part of a measurement can be one disk sync of the peer, so it does not count in later sessions.
-const MIN_PART_MS: u64 = 200;
-
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Debug, Default)]
 pub struct RateMeter {
     byte_count: u64,
     busy_ms: u64,
@@ -33,29 +30,10 @@ impl RateMeter {
         }
         self.ack_count += 1;
         let is_local = self.byte_count * 1_000 >= MIN_LOCAL_BYTES_PER_S * self.busy_ms.max(MEASUREMENT_MS);
-        (is_local || self.has_enough_samples()).then(|| {
+        let has_ended = is_local || (self.busy_ms >= MEASUREMENT_MS && self.ack_count >= MIN_ACK_COUNT);
+        has_ended.then(|| {
             *self = Self::default();
             !is_local
         })
-    }
-
-    pub fn has_enough_samples(&self) -> bool {
-        self.busy_ms >= MEASUREMENT_MS && self.ack_count >= MIN_ACK_COUNT
-    }
-
-    /// The sum of this unfinished measurement and those of `earlier` sessions. It has only consecutive slow ones, so
-    /// occasional delays on a local link do not add up.
-    pub fn sum_parts(&self, earlier: Self) -> Self {
-        if self.ack_count > 0 && self.byte_count * 1_000 >= MIN_LOCAL_BYTES_PER_S * self.busy_ms {
-            Self::default()
-        } else if self.busy_ms < MIN_PART_MS {
-            earlier
-        } else {
-            Self {
-                busy_ms: earlier.busy_ms + self.busy_ms,
-                ack_count: earlier.ack_count + self.ack_count,
-                ..earlier
-            }
-        }
     }
 }

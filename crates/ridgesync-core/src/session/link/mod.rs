@@ -58,13 +58,9 @@ pub struct Link {
     measured: Option<bool>,
     /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
     presumed: bool,
-    /// Whether the handshake took at most [`MAX_CAMP_ROUND_TRIP_MS`].
-    has_short_handshake: bool,
     /// The number of this device's links that count as local.
     pub local_link_count: usize,
     meter: RateMeter,
-    /// What earlier sessions with the peer have measured, if that was probably on the same link.
-    earlier_meter: RateMeter,
     /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
     working_ms: u64,
     /// The sum of all that was added to `working_ms`.
@@ -90,13 +86,6 @@ pub struct Link {
     busy_since_ms: Option<u64>,
 }
 
-/// The samples of sessions with one peer that each had too little data for a measurement.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct PartialMeasurement {
-    meter: RateMeter,
-    round_trip_ms: u64,
-}
-
 #[derive(Debug)]
 struct TimedWrite {
     end_offset: u64,
@@ -114,10 +103,8 @@ impl Link {
             is_metered: config.is_metered,
             measured: None,
             presumed,
-            has_short_handshake: config.round_trip_ms <= MAX_CAMP_ROUND_TRIP_MS,
             local_link_count: 0,
             meter: RateMeter::default(),
-            earlier_meter: RateMeter::default(),
             working_ms: 0,
             total_working_ms: 0,
             is_limited_by_work: false,
@@ -162,28 +149,6 @@ impl Link {
     /// Adopts a measurement, and returns whether it is news.
     pub fn record_class(&mut self, is_uplink: bool) -> bool {
         self.measured.replace(is_uplink) != Some(is_uplink)
-    }
-
-    /// Whether this new link is probably the uplink on which the same peer had `round_trip_ms`.
-    pub fn matches_uplink(&self, round_trip_ms: u64) -> bool {
-        self.is_uplink() && 2 * self.min_round_trip_ms >= round_trip_ms
-    }
-
-    pub fn resume_measurement(&mut self, earlier: PartialMeasurement) {
-        if self.matches_uplink(earlier.round_trip_ms) {
-            self.earlier_meter = earlier.meter;
-        }
-    }
-
-    /// What the next session with the peer can continue. It is empty unless the link is only presumed to be an uplink.
-    pub fn get_partial_measurement(&self) -> PartialMeasurement {
-        if !self.presumed || self.measured.is_some() || self.has_short_handshake {
-            return PartialMeasurement::default();
-        }
-        PartialMeasurement {
-            meter: self.meter.sum_parts(self.earlier_meter),
-            round_trip_ms: self.min_round_trip_ms,
-        }
     }
 
     pub fn get_min_round_trip_ms(&self) -> u64 {
@@ -306,7 +271,6 @@ impl Link {
         self.working_ms -= working_ms;
         self.meter
             .record_ack(new_bytes, busy_ms - working_ms)
-            .or_else(|| self.get_partial_measurement().meter.has_enough_samples().then_some(true))
             .filter(|is_uplink| self.record_class(*is_uplink))
     }
 

@@ -142,29 +142,3 @@ fn one_pause_among_prompt_acknowledgements_does_not_make_a_local_link_an_uplink(
         assert_eq!(link.is_uplink(), expected, "delays_ms {delays_ms:?}");
     }
 }
-
-#[test]
-fn only_consecutive_slow_sessions_add_up_to_an_uplink() {
-    // Each session has a round trip, and the time that each of its three frames takes beyond that.
-    let (slow, fast) = ((700, 200), (700, 2));
-    for (sessions, expected) in [
-        (vec![slow; 3], true),
-        ([slow, slow, fast].repeat(10), false),
-        ([slow, slow, (40, 200), (40, 2)].repeat(10), false),
-        (vec![(700, 60); 30], false),
-        (vec![(20, 200); 30], false),
-    ] {
-        let mut partial = PartialMeasurement::default();
-        let is_uplink = sessions.iter().any(|&(round_trip_ms, frame_ms)| {
-            let mut link = create_link(true, round_trip_ms);
-            link.resume_measurement(partial);
-            (0..3).for_each(|_| link.record_write(FRAME_LENGTH as usize, true, 0));
-            for index in 1..=3 {
-                link.record_ack(index * FRAME_LENGTH, round_trip_ms + index * frame_ms);
-            }
-            partial = link.get_partial_measurement();
-            link.is_known_uplink()
-        });
-        assert_eq!(is_uplink, expected, "sessions {sessions:?}");
-    }
-}
