@@ -7,7 +7,8 @@
 **Cause.** The response to `Names` had no stamps, so such a name counted as the board's first.
 
 **Fix.** It has the stamps of the renamed boards, which the receiver caches. A name from release 0.4.0 or from a carried snapshot still has none, and a full disk drops the cache.
+A second tester showed that such a name still failed a join, so it now yields only to a peer that stores the board. A write-off drops the cache, since the stamp of a written-off rename kept out the valid one.
 
-**Test.** `join_by_name_refused_by_outdated_rename`, `relayed_rename_reverts_later_name` and `join_by_name_misses_unstamped_namesake`.
+**Test.** `join_by_name_refused_by_outdated_rename`, `relayed_rename_reverts_later_name` and `join_by_name_misses_unstamped_namesake`. Also `upgraded_tablet_refuses_join_by_name` and `written_off_stamp_blocks_rename`.
 
 **Cost.** A board id and a stamp for each renamed board, on the link and on disk. Not measured.

@@ -1,4 +1,4 @@
-# Small meetings never measured an undeclared uplink
+# Small meetings never measure an undeclared uplink
 
 **Found by** an independent model tester of the core.
 
@@ -6,11 +6,8 @@
 
 **Cause.** A measurement needs 1.5 s of data within one session, and the history is left out only after one.
 
-**Fix.** Between a tablet and an archive, the sender adds up the samples of consecutive slow sessions. To keep out other links and disk syncs, a session counts only with a handshake above 30 ms and 200 ms of data,
-which is about 7 kB at 20 kB/s. A fast session, one with less than half the round trip, or a restart of the sender starts the sum again.
+**Fix.** Open. Commit `b117be0` added up the samples of consecutive slow sessions, which passed the test. It [took a slow disk for an uplink](bug-slow-disk-makes-link-uplink.md), and is undone. A shorter measurement would take a busy Wi-Fi peer for an uplink, which then carries less. Declaring the link metered avoids it, and one meeting with more history ends it.
 
-Meetings with less data are still not measured: one late acknowledgement is the same on a slow link and on Wi-Fi with a slow disk, and the second must carry the history.
+**Test.** `short_meetings_still_download_foreign_history_on_an_undeclared_uplink` in `tests/meetings/uplinks.rs`, which is expected to panic.
 
-**Test.** `short_meetings_together_measure_an_undeclared_uplink` and `only_consecutive_slow_sessions_add_up_to_an_uplink`. `very_short_meetings_still_download_foreign_history_on_an_undeclared_uplink` is expected to panic.
-
-**Cost.** A few words of memory for each peer.
+**Cost.** None.

@@ -35,6 +35,8 @@ pub(crate) enum CacheKey {
     UnnamedDevices,
     /// For each board whose name a peer's directory has given, the stamp of the rename to that name.
     NameStamps,
+    /// The boards whose name has come from a peer that sends those stamps. Without one, such a name is the first.
+    StampedBoards,
 }
 
 pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;

@@ -3,8 +3,9 @@
 use std::cell::LazyCell;
 
 use super::{Frontier, Replica};
+use crate::peer_cache::CacheKey;
 use crate::state::{Event, create_placeholder};
-use crate::store::{Store, StoreError};
+use crate::store::{Store, StoreError, Table};
 use crate::{DotRange, DotSet, Entry};
 
 impl<S: Store> Replica<S> {
@@ -15,6 +16,10 @@ impl<S: Store> Replica<S> {
         let mut dots = state.collect_write_offs().difference(&state.applied_write_offs);
         if dots.is_empty() {
             return self.complete_write_offs();
+        }
+        // The stamp of a written-off rename would keep out an earlier, valid one.
+        for key in [CacheKey::NameStamps, CacheKey::StampedBoards] {
+            self.store.put_value(Table::Baselines, &key.to_bytes(), None)?;
         }
         let reissued_dots = state.compute_reissued_dots();
         let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());

@@ -128,6 +128,8 @@ pub(super) struct Channel {
     pub peer_renames: Vec<(crate::BoardId, String)>,
     /// The last value of `CacheKey::NameStamps` that this session has delivered, which the store may not have yet.
     pub name_stamps: crate::peer_cache::NameStamps,
+    /// The same for `CacheKey::StampedBoards`.
+    pub stamped_boards: BoardSet,
     pub progress: Progress,
     pub permit: WorkPermit,
     /// The earliest time at which something that waits can continue.
@@ -153,6 +155,7 @@ impl Channel {
             trimmed_dots: HashSet::default(),
             peer_renames: Vec::new(),
             name_stamps: Default::default(),
+            stamped_boards: BoardSet::default(),
             progress: Progress::default(),
             permit: WorkPermit::default(),
             wake_ms: 0,

@@ -195,7 +195,17 @@ impl OpenStream {
             }
             (Response::Renames(renames), Request::Renames(_), _) => {
                 let known = collect_name_stamps(inputs);
-                let later = renames.into_iter().filter(|(board, stamp, _)| Some(stamp) > known.get(board));
+                let stamped: BoardSet = CacheKey::StampedBoards.load_value(inputs.store).unwrap_or_default();
+                // A name of unknown age yields only to a peer that stores the board.
+                let is_comparable = |board| {
+                    known.contains_key(&board)
+                        || stamped.contains(board)
+                        || inputs.config.is_peer_archive
+                        || peer.active.contains(board)
+                };
+                let later = renames
+                    .into_iter()
+                    .filter(|(board, stamp, _)| is_comparable(*board) && Some(stamp) > known.get(board));
                 channel.peer_renames.extend(later.map(|(board, _, name)| (board, name)));
             }
             (Response::Names(bytes), Request::Names(_), _) if stream == RENAMES => {
@@ -204,6 +214,13 @@ impl OpenStream {
             (Response::Names(bytes), Request::Names(_), _) => {
                 let (names, mut stamps) = decode_names(&bytes)?;
                 stamps.retain(|board, _| !inputs.state.directory.contains(*board));
+                let added = BoardSet::from_iter(names.iter().map(|(board, _)| *board))
+                    .difference(&inputs.state.directory);
+                if !added.is_empty() && peer.has_feature(features::RENAMES) {
+                    let stored = CacheKey::StampedBoards.load_value(inputs.store).unwrap_or_default();
+                    channel.stamped_boards = channel.stamped_boards.union(&stored).union(&added);
+                    channel.deliveries.push(CacheKey::StampedBoards.store_value(&channel.stamped_boards));
+                }
                 if !stamps.is_empty() {
                     channel.name_stamps.extend(load_name_stamps(inputs.store).into_iter().chain(stamps));
                     channel.deliveries.push(CacheKey::NameStamps.store_value(&channel.name_stamps));
