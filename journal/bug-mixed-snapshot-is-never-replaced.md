@@ -6,7 +6,8 @@
 
 **Cause.** A tablet completed a relay's partial snapshot at another cut, and nobody had the history between the two. The relay asked for a later snapshot than the union of the pieces' cuts, which no device had.
 
-**Fix.** That request names, of each board, the intersection of its pieces' cuts. A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
+**Fix.** A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
+The request also named the intersection of the pieces' cuts at first. That stalled one of 101 random scenarios of an independent model tester, and is undone.
 
 **Test.** `stale_crews_become_current_through_short_windows`.
 

@@ -27,15 +27,8 @@ pub fn request_carried_snapshots(situation: &Situation<'_>, requested: &[BoardSe
     let boards =
         requested.iter().map(|boards| boards.intersection(&missing)).find(|boards| !boards.is_empty())?;
     let held_boards = boards.intersection(&carried);
-    // A snapshot's oldest piece decides, or the cut of a later one would keep the peer from replacing it.
-    let find_common_cut = |board| {
-        snapshots.staged[&board]
-            .iter()
-            .map(|piece| snapshots.get_cut(piece).clone())
-            .reduce(|left, right| left.meet(&right))
-    };
     let held_cut =
-        held_boards.iter().filter_map(find_common_cut).fold(DotSet::new(), |union, cut| union.union(&cut));
+        snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
     let held_cut = held_cut.intersection(&state.archived);
     let byte_limit = state.count_claimable_snapshot_bytes(&boards, &situation.peer.visible);
     request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
