@@ -9,6 +9,6 @@
 **Fix.** A partial snapshot for other devices takes no piece that lacks archived entries of the first, unless the log covers them.
 The request also named the intersection of the pieces' cuts at first. That stalled one of 101 random scenarios of an independent model tester, and is undone.
 
-**Test.** `stale_crews_become_current_through_short_windows`.
+**Test.** `stale_crews_become_current_through_short_windows`, and `stale_mate_stalls_behind_small_relay`.
 
 **Cost.** Not measured.

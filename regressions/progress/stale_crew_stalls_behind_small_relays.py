@@ -8,7 +8,7 @@ check_stale_crew(
     task_counts={"A": 34, "B": 19, "C": 10, "Z": 15},
     tablet_sets=["A", "AB", "BC"],
     relay_sets=["Z", "", "Z"],
-    current_relay_count=3,
+    current_relay_indexes=[0, 1, 2],
     small_relay_indexes=[0, 1],
     local_bytes=1 << 20,
     joined_names="",

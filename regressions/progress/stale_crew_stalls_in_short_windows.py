@@ -8,7 +8,7 @@ check_stale_crew(
     task_counts={"A": 37, "B": 10, "C": 14, "Z": 36},
     tablet_sets=["BC", "AB", "AB"],
     relay_sets=["Z", "Z", "Z"],
-    current_relay_count=2,
+    current_relay_indexes=[0, 1],
     small_relay_indexes=[1],
     local_bytes=25_000,
     joined_names="A",

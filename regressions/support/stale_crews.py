@@ -20,13 +20,15 @@ def check_stale_crew(
     task_counts,
     tablet_sets,
     relay_sets,
-    current_relay_count,
+    current_relay_indexes,
     small_relay_indexes,
     joined_names,
     written_names,
     local_bytes,
+    compacts_archive=True,
+    joins_unknown_board=True,
 ):
-    """Each board is named by a letter. The first tablet also joins `joined_names`, and a board that no peer has."""
+    """Each board is named by a letter. The first tablet also joins `joined_names`."""
     fleet = Fleet()
     archive, depot = fleet.add_node("archive", is_archive=True), fleet.add_node("depot")
     boards = {name: depot.create_board(name) for name in task_counts}
@@ -40,10 +42,11 @@ def check_stale_crew(
     )
     depot.commit_operations(*(build_add(boards[name], "hose", MARKER_DELTA) for name in "ABC"))
     complete_meeting(depot, archive)
-    tablets[0].change_replica_set(join=[*map(boards.get, joined_names), fleet.add_node("away").create_board()])
-    for relay in relays[:current_relay_count]:
-        complete_meeting(relay, archive, relay=False)
-    for node in (relays[0], archive):
+    unknown_boards = [fleet.add_node("away").create_board()] if joins_unknown_board else []
+    tablets[0].change_replica_set(join=[*map(boards.get, joined_names), *unknown_boards])
+    for index in current_relay_indexes:
+        complete_meeting(relays[index], archive, relay=False)
+    for node in [relays[0]] + [archive] * compacts_archive:
         node.send_request("POST", "/v1/compact")
     for index in small_relay_indexes:
         relays[index].kill(signal.SIGTERM)
