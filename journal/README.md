@@ -456,7 +456,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Two simulations without direct meetings ended with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
 | [small-leader-blocks-relay-data](bug-small-leader-blocks-relay-data.md) | A leader with a small relay budget kept its crew mates from relaying |
-| [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measured an undeclared uplink |
+| [slow-disk-makes-link-uplink](bug-slow-disk-makes-link-uplink.md) | A slow disk made a fast link an uplink |
+| [later-snapshot-blocks-older-holder](bug-later-snapshot-blocks-older-holder.md) | Open: a later snapshot of one board keeps out a relay's complete, older set |
+| [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measure an undeclared uplink |
 | [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Behind a relay with room for one board, a delivery could take more than 40 round trips |
 | [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
