@@ -61,7 +61,8 @@ def check_stale_crew(
                 tablet.sync_with(proxy)
             counts.append(read_count(tablet, boards[names[0]]))
         statuses = [tablet.get_status() for tablet in tablets]
-        waiting_count = sum(status["joining_board_count"] + status["needs_snapshots"] for status in statuses) - 1
+        waiting_count = sum(status["joining_board_count"] + status["needs_snapshots"] for status in statuses)
+        waiting_count -= len(unknown_boards)
         is_current = min(counts) > MARKER_DELTA and waiting_count == 0
         if is_current:
             break
