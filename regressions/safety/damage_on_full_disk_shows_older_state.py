@@ -1,5 +1,5 @@
 """Expected: what a device has shown stays shown (G5).
-Candidate: the board mirror cannot grow on a full disk, so a rebuild lacks what the tablet has received since.
+Without the fix: the board mirror cannot grow on a full disk, so a rebuild lacks what the tablet has received since.
 """
 
 import shutil

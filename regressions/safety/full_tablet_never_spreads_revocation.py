@@ -1,5 +1,6 @@
 """Expected: a revocation spreads first in every meeting (O5).
-Candidate: a tablet that got it on a full disk refuses the revoked device, but tells no peer, also once it has space.
+Without the fix: a tablet that got it on a full disk refuses the revoked device, but tells no peer, also once it has
+space.
 """
 
 import contextlib

@@ -1,5 +1,5 @@
 """Expected: `enroll` gives a unique index (O1).
-Open: a fleet directory that is restored from an older copy has no record of the later enrollments.
+Without the fix: a fleet directory that is restored from an older copy has no record of the later enrollments.
 """
 
 import json

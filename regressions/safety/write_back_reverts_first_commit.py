@@ -1,7 +1,7 @@
 """Expected: a saved edit wins against the write that it causally follows, whatever the clocks, also if a restored
 tablet repeats its request (B1, G7, A5).
-Candidate: the retry has the lower stamp, so the first commit counts as the copy. The write-back gives the field the
-value that the request had replaced, on every device.
+Without the fix: the retry has the lower stamp, so the first commit counts as the copy. The write-back gives the field
+the value that the request had replaced, on every device.
 """
 
 import time
