@@ -1,5 +1,5 @@
 """Expected: a change has the same lost values on each page size (O20).
-Candidate: of two later edits with equal stamps, a page considers only one.
+Without the fix: of two later edits with equal stamps, a page considers only one.
 """
 
 import time

@@ -1,5 +1,5 @@
 """Expected: the cause of a superseded move is that move's transaction (I26).
-Candidate: it is the move of another task with that id to the same board, in the same second.
+Without the fix: it is the move of another task with that id to the same board, in the same second.
 """
 
 import time

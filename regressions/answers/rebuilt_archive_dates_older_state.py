@@ -1,5 +1,6 @@
 """Expected: an archive that lacks transactions which an archive has had gives no `current_as_of_s` (O21).
-Candidate: after the loss of its database it lists them as missing and refuses writes, but dates its empty board as now.
+Without the fix: after the loss of its database it lists them as missing and refuses writes, but dates its empty board
+as now.
 """
 
 import shutil

@@ -1,6 +1,6 @@
 """Expected: a holder in `shown` shows the transaction (O23).
-Candidate: after the restore of an older backup and then of a newer one, an age from the first confirms a transaction
-that only the second has.
+Open: after the restore of an older backup and then of a newer one, an age from the first confirms a transaction that
+only the second has.
 """
 
 import time

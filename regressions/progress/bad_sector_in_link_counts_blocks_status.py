@@ -1,5 +1,6 @@
 """Expected: damage to any one file but `identity.pem` needs no operator, and leaves reads available (B6, S11, O7).
-Candidate: with a lasting bad sector in the day's file in `links/`, `status`, `export`, `import` and `revoke` fail.
+Without the fix: with a lasting bad sector in the day's file in `links/`, `status`, `export`, `import` and `revoke`
+fail.
 """
 
 import os

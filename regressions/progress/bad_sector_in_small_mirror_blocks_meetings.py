@@ -1,5 +1,5 @@
 """Expected: a damaged mirror is written again from the database, and an author reissues a written-off draw (S11, O10).
-Candidate: with a bad sector in a mirror of one page, each meeting that brings the author that write-off fails.
+Without the fix: with a bad sector in a mirror of one page, each meeting that brings the author that write-off fails.
 """
 
 import os

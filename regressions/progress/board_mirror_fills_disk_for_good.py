@@ -1,7 +1,7 @@
 """Expected: a local write fails with `storage_full` only if it does not fit (S16, S19, B6). This tablet has a disk of
-64 MiB, and under 10 MB of items. Candidate: each edit of a task appends its whole slot to `board-mirror`, which only a
-maintenance shortens, and never on a full disk. Its obsolete updates fill the disk, and stay through maintenances and
-restarts, so writes are refused for good.
+64 MiB, and under 10 MB of items. Without the fix: each edit of a task appends its whole slot to `board-mirror`, which
+only a maintenance shortens, and never on a full disk. Its obsolete updates fill the disk, and stay through
+maintenances and restarts, so writes are refused for good.
 """
 
 import os

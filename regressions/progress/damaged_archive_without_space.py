@@ -1,5 +1,5 @@
 """Expected: damage causes a rebuild without an operator, and reads continue on a full disk (S11, S17).
-Candidate: an archive without space for a second store does not start.
+Without the fix: an archive without space for a second store does not start.
 """
 
 import contextlib

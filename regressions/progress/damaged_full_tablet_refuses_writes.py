@@ -1,6 +1,6 @@
 """Expected: damage causes a rebuild without an operator, and a write that fits is accepted (S11, S16, B6).
-Candidate: if the damaged store has another device's unarchived transaction, and no second store fits beside it, the
-tablet keeps it and only reads and uploads until space is freed.
+Without the fix: if the damaged store has another device's unarchived transaction, and no second store fits beside it,
+the tablet keeps it and only reads and uploads until space is freed.
 """
 
 import signal

@@ -1,6 +1,6 @@
 """Expected: after a write-off, a field that the lost transaction set has its earlier value, once the archive lists
-nothing as missing (O8, O9, O11). Candidate: one damaged byte in an old, unrelated transaction of a retired tablet keeps
-the task pending for good. The archive lists nothing, and refuses to write that transaction off.
+nothing as missing (O8, O9, O11). Without the fix: one damaged byte in an old, unrelated transaction of a retired
+tablet keeps the task pending for good. The archive lists nothing, and refuses to write that transaction off.
 """
 
 import signal

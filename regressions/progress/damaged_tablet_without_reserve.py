@@ -1,5 +1,5 @@
 """Expected: a full disk prevents neither a start nor a rebuild (S11, S17, B6).
-Open: a damaged tablet does not start until there is space for a new store with its own transactions.
+Without the fix: a damaged tablet does not start until there is space for a new store with its own transactions.
 """
 
 import contextlib

@@ -1,5 +1,5 @@
 """Expected: a local write fails with `storage_full` only if it does not fit (S16, B6).
-Candidate: on a full disk, `board-mirror` kept megabytes of values that later edits had removed.
+Without the fix: on a full disk, `board-mirror` kept megabytes of values that later edits had removed.
 """
 
 import contextlib

@@ -1,5 +1,6 @@
 """Expected: local reads are always available (B6, G5).
-Open: if a start cannot load the state, the boards that the tablet has joined are `joining` until it meets a holder.
+Without the fix: if a start cannot load the state, the boards that the tablet has joined are `joining` until it meets
+a holder.
 """
 
 import signal

@@ -1,5 +1,6 @@
 """Expected: on a full disk reads continue, also after a restart (S17, B6).
-Candidate: a clean stop deletes the write-ahead log. If the file system then has no free inode, the node does not start.
+Without the fix: a clean stop deletes the write-ahead log. If the file system then has no free inode, the node does
+not start.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Expected: local writes are always available (B6), and after a rebuild a tablet's created boards accept them (L22).
-Candidate: a tablet that has caught up on a full disk, and then has one damaged byte in its database, refuses every
-write until its next meeting, although the rebuild has left space.
+Without the fix: a tablet that has caught up on a full disk, and then has one damaged byte in its database, refuses
+every write until its next meeting, although the rebuild has left space.
 """
 
 import signal

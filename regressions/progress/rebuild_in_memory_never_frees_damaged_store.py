@@ -1,7 +1,7 @@
 """Expected: a damaged tablet on a full disk accepts writes again without an operator, if an archive has all that the
 damaged store holds (S11, S16, B6).
-Candidate: a save point of its boards exceeds the reserve, so it builds the store in memory. It then keeps `salvage/`
-for good, and refuses every write and every download.
+Without the fix: a save point of its boards exceeds the reserve, so it builds the store in memory. It then keeps
+`salvage/` for good, and refuses every write and every download.
 """
 
 import signal

@@ -1,6 +1,6 @@
 """Expected: data that a device only relays creates no dependency, and one lost disk blocks nobody (G3, G11, B11).
-Candidate: a device without boards loses its database while it relays an unarchived draw. It can then join no board
-until the author returns.
+Without the fix: a device without boards loses its database while it relays an unarchived draw. It can then join no
+board until the author returns.
 """
 
 import signal

@@ -1,7 +1,7 @@
 """Expected: an archive lists each transaction that another device knows of and that it lacks, and a write-off ends the
-wait for it (O8, O9, B2, B11). Candidate: a tablet that was rebuilt from its board mirror shows a destroyed tablet's
-draw, and no longer has the entry. It can join no further board, and its count differs for good. The archive lists
-nothing, and refuses the write-off.
+wait for it (O8, O9, B2, B11). Without the fix: a tablet that was rebuilt from its board mirror shows a destroyed
+tablet's draw, and no longer has the entry. It can join no further board, and its count differs for good. The archive
+lists nothing, and refuses the write-off.
 """
 
 import signal

@@ -1,6 +1,6 @@
 """Expected: on an uplink a gateway downloads no archived history of boards that no tablet near it needs, least of all
-beyond `--uplink-quota` (R13, R15, B9). Candidate: although a second archive stores the first one's large transactions,
-the gateway downloads them as further copies, which fills each of its satellite windows.
+beyond `--uplink-quota` (R13, R15, B9). Without the fix: although a second archive stores the first one's large
+transactions, the gateway downloads them as further copies, which fills each of its satellite windows.
 """
 
 from support.case import IS_CONTROL, check_condition

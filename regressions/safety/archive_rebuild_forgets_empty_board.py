@@ -1,5 +1,5 @@
 """Expected: one damaged file loses nothing that was acknowledged, and an archive keeps every board (S12, O16, B11).
-Candidate: a rebuild at a start drops each board that a tablet has created and nobody has written on.
+Without the fix: a rebuild at a start drops each board that a tablet has created and nobody has written on.
 """
 
 import signal

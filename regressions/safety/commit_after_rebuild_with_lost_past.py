@@ -1,5 +1,5 @@
-"""Expected: a commit follows all that its device committed earlier (G1, B4). Open: if a rebuild has lost the causal
-past of a restored transaction, a commit before the next meeting cannot follow it.
+"""Expected: a commit follows all that its device committed earlier (G1, B4). Without the fix: if a rebuild has lost
+the causal past of a restored transaction, a commit before the next meeting cannot follow it.
 """
 
 import shutil

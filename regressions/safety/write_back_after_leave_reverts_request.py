@@ -1,6 +1,6 @@
 """Expected: a request that a restored tablet repeats takes effect once (B1, G7, A5).
-Candidate: the search for write-backs skips the first commit, whose board the tablet has left. It writes back the value
-from before the request, on every device.
+Without the fix: the search for write-backs skips the first commit, whose board the tablet has left. It writes back
+the value from before the request, on every device.
 """
 
 from support.case import IS_CONTROL, check_condition

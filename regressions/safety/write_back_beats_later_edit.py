@@ -1,7 +1,8 @@
 """Expected: a move and an edit that are made after a restored tablet's retry stay, since no user moves the task or
 writes that field later (B1, G8, I8).
-Candidate: a write-back that moves follows the stamps of all fields. After an edit of an unrelated field, it beats the
-later edit with an older value. The tablet does not store the destination of that edit, so it never corrects that.
+Without the fix: a write-back that moves follows the stamps of all fields. After an edit of an unrelated field, it
+beats the later edit with an older value. The tablet does not store the destination of that edit, so it never corrects
+that.
 """
 
 from support.case import IS_CONTROL, check_condition
