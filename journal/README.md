@@ -521,3 +521,11 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | After two write-offs on an upgraded archive, a device of 0.4.0 repaired without end |
 | [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |
 | [write-off-without-archive-hides-edits](bug-write-off-without-archive-hides-edits.md) | Without an archive, edits that followed a written-off create or move stayed hidden |
+| [rebuild-hides-next-write](bug-rebuild-hides-next-write.md) | The first write after a rebuild was acknowledged but not shown |
+| [memory-tablet-cannot-restart](bug-memory-tablet-cannot-restart.md) | A tablet without a database did not start on a full disk |
+| [restored-archive-dates-empty-board](bug-restored-archive-dates-empty-board.md) | Open: a restored and then rebuilt archive dates an empty board as current |
+| [loss-marker-outlives-refill](bug-loss-marker-outlives-refill.md) | Open: after one loss of entries, each rebuild of an archive forgets empty boards |
+| [unreadable-mirror-is-kept](bug-unreadable-mirror-is-kept.md) | Open: a mostly unreadable mirror is never replaced |
+| [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |
+| [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | Open: a retry stays if the backup predates a fast clock's write |
+| [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | Open: a late concurrent edit keeps an archive from correcting its write-back |

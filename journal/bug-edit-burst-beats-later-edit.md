@@ -15,3 +15,5 @@ That is worse than the misorder of concurrent edits, so the attempt was undone, 
 So no fix exists while such devices sync.
 
 **Test.** `edit_burst_beats_later_edit_after_fast_clock`, and `a_burst_of_edits_after_a_fast_clock_takes_one_stamp_for_each`. `long_edit_burst_beats_later_edit` is an expected failure.
+
+With request ids it is still a regression against 0.4.0: `request_burst_beats_later_edit` is an expected failure.

@@ -11,6 +11,6 @@
 **Left.** For an item that has left, the suffix is missing once the owner has left too, or if a concurrent create had brought it back after the reuse. It is still invented if the owner has the lower arrival stamp, and is of another kind or from another board.
 An exact answer needs the board as the author showed it, from the causal past of each entry. That was not tried.
 
-**Test.** `history_invents_suffix`. `history_drops_suffix_after_owner_leaves` is an expected failure.
+**Test.** `history_invents_suffix`. `history_drops_suffix_after_owner_leaves` is an expected failure. So is `history_drops_suffix_of_returned_task`, which this fix made fail again, as on 0.4.0.
 
 **Cost.** Not measured.

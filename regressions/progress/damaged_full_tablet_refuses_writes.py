@@ -40,3 +40,4 @@ result = tablet.start().sync_with(archive)
 assert result["complete"] or "the disk is full" in result["error"], result
 count = read_count(archive, board)
 check_condition(count == (38 if IS_CONTROL else 37), f"the tablet's upload gives the count {count}")
+complete_meeting(tablet, archive)

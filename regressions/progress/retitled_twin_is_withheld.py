@@ -1,3 +1,8 @@
+"""Expected: a task of 0.3.0 without a conflict is shown (I15).
+Open: if its transaction created that id twice, and it is edited and moved, it is pending until an archive
+is met.
+"""
+
 from support.case import IS_CONTROL, check_condition
 from support.clocks import DAY_S, set_clocks, set_clocks_and_wait
 from support.fleet import Fleet

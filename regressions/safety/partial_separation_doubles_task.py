@@ -1,3 +1,7 @@
+"""Expected: each of two tasks of 0.3.0 with one id ends on one board (I8, I15).
+Open: without an archive or a tablet that stores all their boards, one shows twice.
+"""
+
 from support.case import IS_CONTROL, check_condition
 from support.clocks import DAY_S, set_clocks, set_clocks_and_wait
 from support.fleet import Fleet

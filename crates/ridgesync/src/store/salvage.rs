@@ -53,7 +53,11 @@ impl DamagedStore {
         let _ = truncate_at_bad_sector(&log_path);
         let path = store_directory.join(DATABASE_FILE_NAME);
         let mut file = open_private_file(&path).map_err(DiskError::from)?;
-        if let Err(error) = file.write_all(&build_first_page()?)
+        // Without a database and a log there is no row to read, and a full disk has no room for the first page.
+        let has_content = file.metadata().map_err(DiskError::from)?.len() > 0
+            || log_path.try_exists().map_err(DiskError::from)?;
+        if has_content
+            && let Err(error) = file.write_all(&build_first_page()?)
             && !scan_sectors(&file)
         {
             return Err(DiskError::from(error).into());
@@ -65,7 +69,9 @@ impl DamagedStore {
             has_bad_sectors: Cell::new(false),
             intact_commit_count: Cell::new(None),
         };
-        store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
+        if has_content {
+            store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
+        }
         Ok(store)
     }
 

@@ -141,6 +141,8 @@ impl EventLoop {
         self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, Some(&view), self.clock.now())?);
         self.mirror_verifier = None;
         self.generation += 1;
+        // The new store counts its commits from 0, and the caller publishes its state.
+        self.published_commit_count = self.store().get_commit_count();
         self.reported_errors = Vec::from_iter(self.complete_mirror().err());
         (self.unconfirmed_damage, self.read_failure_count) = (None, 0);
         self.maintain_board_mirror();
