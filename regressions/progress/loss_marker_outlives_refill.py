@@ -34,5 +34,4 @@ results = [
     (find_board_info(archive, board)["state"], find_items(archive, board), find_items(joiner, board))
     for board in empty_boards
 ]
-sync_through(archive, creator, joiner)
 check_condition(results == [("active", {}, {})] * 2, f"state, archive's read, joiner's read: {results}")

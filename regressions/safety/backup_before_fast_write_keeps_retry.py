@@ -29,6 +29,4 @@ sync_through(archive, tablet, mate, fast, round_count=5)
 set_persistent_clocks(fleet, 7200)
 sync_through(archive, tablet, mate, fast)
 statuses = [node.read_items(board)["task"]["fields"]["status"] for node in fleet.nodes]
-check_condition(
-    statuses == ["done"] * 4, f"the devices show {statuses}, expected 'done'; conflicts: {archive.list_conflicts()}"
-)
+check_condition(statuses == ["done"] * 4, f"the devices show {statuses}, expected 'done'")
