@@ -529,3 +529,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |
 | [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | Open: a retry stays if the backup predates a fast clock's write |
 | [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | Open: a late concurrent edit keeps an archive from correcting its write-back |
+| [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | Open: after a reissued move, a delete destroys the twin of a task of 0.3.0 |
+| [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
+| [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Open: two stale relays each withhold a part of the boards |
+| [names-of-unknown-age](bug-names-of-unknown-age.md) | Open: a board name without a stamp cannot be ordered |
