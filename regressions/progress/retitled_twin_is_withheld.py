@@ -3,10 +3,13 @@ Open: if its transaction created that id twice, and it is edited and moved, it i
 is met.
 """
 
+import functools
+
 from support.case import IS_CONTROL, check_condition
-from support.clocks import DAY_S, set_clocks, set_clocks_and_wait
+from support.clocks import DAY_S, set_clocks_and_wait
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
+from support.namesakes import commit_by_title
 from support.operations import build_create, build_move, build_set
 from support.upgrades import upgrade_nodes, use_previous_release
 
@@ -22,12 +25,7 @@ founder.commit_operations(*(build_set(board, "1", title=f"T{index}") for index, 
 held = {"alice": "VWXYZ", "bob": "VWXYZ", "carol": "VWXZ"}
 tablets = alice, bob, carol = [add_holder(fleet, name, founder, *map(boards.get, held[name])) for name in held]
 upgrade_nodes(*fleet.nodes)
-
-
-def commit_on_task(offset_s, node, title, name, build_operation, *arguments, **fields):
-    set_clocks(fleet, offset_s)
-    item = next(key for key, task in node.read_items(boards[name]).items() if task["fields"]["title"] == title)
-    node.commit_operations(build_operation(boards[name], item, *arguments, **fields))
+commit_on_task = functools.partial(commit_by_title, fleet, boards)
 
 
 def list_tasks(node, names):

@@ -1,9 +1,11 @@
 """Expected: concurrent moves lose no task (I8, I15)."""
 
+import functools
+
 from support.case import IS_CONTROL, check_condition
-from support.clocks import set_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
+from support.namesakes import commit_by_title
 from support.operations import build_create, build_move
 from support.upgrades import upgrade_nodes, use_previous_release
 
@@ -22,13 +24,7 @@ alice = add_holder(fleet, "alice", archive, *(boards[name] for name in "VXZ"))
 bob = add_holder(fleet, "bob", archive, *(boards[name] for name in "VWXYZ"))
 carol = add_holder(fleet, "carol", archive, *(boards[name] for name in "VWXZ"))
 upgrade_nodes(*fleet.nodes)
-
-
-def commit_on_task(offset_s, node, title, name, build_operation, *arguments, **fields):
-    set_clocks(fleet, offset_s)
-    item = next(key for key, task in node.read_items(boards[name]).items() if task["fields"]["title"] == title)
-    node.commit_operations(build_operation(boards[name], item, *arguments, **fields))
-
+commit_on_task = functools.partial(commit_by_title, fleet, boards)
 
 commit_on_task(20, archive, "T1", "Z", build_move, boards["X"])
 complete_meeting(carol, alice)

@@ -1,9 +1,11 @@
 """Expected: the write-off of a move that merged two tasks leaves one copy of each (I12, O9)."""
 
+import functools
+
 from support.case import IS_CONTROL, check_condition
-from support.clocks import set_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
+from support.namesakes import commit_by_title
 from support.operations import build_create, build_move
 from support.upgrades import upgrade_nodes, use_previous_release
 
@@ -21,15 +23,7 @@ alice = add_holder(fleet, "alice", archive, *(boards[name] for name in "VWXYZ"))
 bob = add_holder(fleet, "bob", archive, *(boards[name] for name in "VWXZ"))
 carol = add_holder(fleet, "carol", archive, *(boards[name] for name in "VXYZ"))
 upgrade_nodes(*fleet.nodes)
-
-
-def commit_on_task(offset_s, node, title, name, build_operation, *arguments, has_all_boards=False, **fields):
-    set_clocks(fleet, offset_s)
-    item = next(key for key, task in node.read_items(boards[name]).items() if task["fields"]["title"] == title)
-    # A metered tablet gets only a part of a transaction on all boards.
-    others = [build_create(board, build_operation.__name__) for board in boards.values() if has_all_boards]
-    node.commit_operations(build_operation(boards[name], item, *arguments, **fields), *others)
-
+commit_on_task = functools.partial(commit_by_title, fleet, boards)
 
 commit_on_task(120, carol, "T1", "V", build_move, boards["Z"])
 backup = archive.create_backup()
