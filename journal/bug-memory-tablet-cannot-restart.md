@@ -8,6 +8,8 @@
 
 **Fix.** Without a database and a write-ahead log, it writes no page and reads no row.
 
-**Test.** `memory_tablet_cannot_restart`.
+**Left.** With a write-ahead log, it still needs that page. 0.4.0 does not start either.
+
+**Test.** `memory_tablet_cannot_restart`. `missing_database_with_log_cannot_start` is an expected failure.
 
 **Cost.** None.
