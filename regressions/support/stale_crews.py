@@ -27,8 +27,9 @@ def check_stale_crew(
     local_bytes,
     compacts_archive=True,
     joins_unknown_board=True,
+    joiner_index=0,
 ):
-    """Each board is named by a letter. The first tablet also joins `joined_names`."""
+    """Each board is named by a letter. The tablet `joiner_index` also joins `joined_names`."""
     fleet = Fleet()
     archive, depot = fleet.add_node("archive", is_archive=True), fleet.add_node("depot")
     boards = {name: depot.create_board(name) for name in task_counts}
@@ -43,7 +44,10 @@ def check_stale_crew(
     depot.commit_operations(*(build_add(boards[name], "hose", MARKER_DELTA) for name in "ABC"))
     complete_meeting(depot, archive)
     unknown_boards = [fleet.add_node("away").create_board()] if joins_unknown_board else []
-    tablets[0].change_replica_set(join=[*map(boards.get, joined_names), *unknown_boards])
+    joins = {joiner_index: [*map(boards.get, joined_names)]}
+    joins.setdefault(0, []).extend(unknown_boards)
+    for index, joined_boards in joins.items():
+        tablets[index].change_replica_set(join=joined_boards)
     for index in current_relay_indexes:
         complete_meeting(relays[index], archive, relay=False)
     for node in [relays[0]] + [archive] * compacts_archive:
