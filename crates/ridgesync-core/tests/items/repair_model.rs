@@ -349,8 +349,10 @@ impl Execution {
         check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
         let latest_key = records.iter().filter_map(|record| record.location).max();
         for (board, slot) in copies {
-            let lacks_only_expired_values = (slot.parse().content.absent.iter())
-                .all(|field| self.expired_versions.contains(&(birth, field.name.to_vec(), field.stamp)));
+            let absent = slot.parse().content.absent;
+            let lacks_only_expired_values = !absent.is_empty()
+                && (absent.iter())
+                    .all(|field| self.expired_versions.contains(&(birth, field.name.to_vec(), field.stamp)));
             let needs_archive =
                 is_tablet && (self.workload == Workload::TwinsAcrossUpgrade || lacks_only_expired_values);
             check(!is_complete || needs_archive || !slot.is_pending(), Failure::NeedlessPending)?;
