@@ -534,3 +534,4 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Open: two stale relays each withhold a part of the boards |
 | [names-of-unknown-age](bug-names-of-unknown-age.md) | Open: a board name without a stamp cannot be ordered |
 | [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | Open: a stale tablet with an open join stalls behind small relays |
+| [upgrade-audit-shows-task-twice](bug-upgrade-audit-shows-task-twice.md) | Open: an archive showed a task twice in an upgrade campaign |
