@@ -17,6 +17,7 @@ pub mod http;
 mod identity;
 mod json;
 pub mod links;
+mod loss_marker;
 mod mirroring;
 mod net;
 mod node;

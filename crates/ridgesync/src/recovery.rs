@@ -9,11 +9,14 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ridgesync_core::store::{StoreError, StoreReader, Table};
-use ridgesync_core::{Delivery, Entry, EntryRef, RecoveryState, Replica, ReplicaConfig, Time, View};
+use ridgesync_core::{
+    BoardSet, Delivery, Entry, EntryRef, RecoveryState, Replica, ReplicaConfig, Time, View,
+};
 
 use crate::board_mirror::{self, read_board_mirror};
 use crate::clock::Clock;
 use crate::files::{create_private_directory, remove_temporary_file, sync_parent_directory};
+use crate::loss_marker::{read_omitted_boards, set_loss_marker};
 use crate::mirroring::MirrorContents;
 use crate::store::{
     DamagedStore, DirectoryLock, MIRROR_FILE_NAME, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror,
@@ -152,8 +155,9 @@ pub(crate) fn rebuild_replica(
                 .add_rows(Table::Baselines, borrow_rows(&salvage_rows(&damaged_store, Table::Baselines)?))?;
         }
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
-        recovery.has_all_entries =
-            config.is_archive && damaged_store.has_all_entries(&read_mirror(&lock.path)?);
+        if config.is_archive && damaged_store.has_all_entries(&read_mirror(&lock.path)?) {
+            recovery.omitted_boards = read_omitted_boards(&salvage_path);
+        }
         Ok(recovery.finish()?)
     };
     let result = begin_recovery(base).and_then(recover_all_entries);
@@ -368,8 +372,8 @@ struct Recovery {
     /// What the mirror has of the state, unless the replica continues from [`Base::Running`].
     mirrored_state: Option<RecoveryState>,
     is_from_view: bool,
-    /// Whether this is an archive whose log has lost no entry.
-    has_all_entries: bool,
+    /// The named boards that an archive must not restore as empty. `None` stands for all boards.
+    omitted_boards: Option<BoardSet>,
     batch: Vec<Entry>,
     batch_length: usize,
     now: Time,
@@ -387,7 +391,7 @@ impl Recovery {
         let bytes = read_mirror(&store.directory_lock().path)?;
         let mut mirror = MirrorContents::decode(&bytes);
         if config.is_archive {
-            store.set_loss_marker(true)?;
+            set_loss_marker(&store)?;
         }
         store.begin_recovery().or_else(|error| match error {
             StoreError::Full => store.release_reserve().and_then(|()| store.begin_recovery()),
@@ -408,7 +412,7 @@ impl Recovery {
             replica,
             mirrored_state,
             is_from_view,
-            has_all_entries: false,
+            omitted_boards: None,
             batch: Vec::new(),
             batch_length: 0,
             now,
@@ -463,11 +467,10 @@ impl Recovery {
             }
             let Some(state) = &self.mirrored_state else { return Ok(()) };
             replica.finish_recovery(Some(state), self.now)?;
-            if self.has_all_entries { replica.restore_empty_boards(state) } else { Ok(()) }
+            self.omitted_boards
+                .as_ref()
+                .map_or(Ok(()), |omitted| replica.restore_empty_boards(state, omitted))
         })?;
-        if self.has_all_entries {
-            self.replica.store().set_loss_marker(false)?;
-        }
         self.replica.store().end_recovery();
         Ok(self.replica)
     }

@@ -64,10 +64,21 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// After [`Replica::finish_recovery`] on an archive that has lost no entry, stages the boards of `copy` that have none.
-    pub fn restore_empty_boards(&mut self, copy: &RecoveryState) -> Result<(), StoreError> {
+    /// Whether this is an archive whose log, with the staged changes, lacks a visible or an archived entry.
+    pub fn is_incomplete_archive(&self) -> bool {
+        let state = &self.state;
+        state.is_archive && !(state.visible.is_subset(&state.whole) && state.archived.is_subset(&state.whole))
+    }
+
+    /// After [`Replica::finish_recovery`] on an archive that has lost no entry outside the `omitted` boards, stages the other
+    /// boards of `copy` that have none.
+    pub fn restore_empty_boards(
+        &mut self,
+        copy: &RecoveryState,
+        omitted: &BoardSet,
+    ) -> Result<(), StoreError> {
         self.run_staged(|replica| {
-            let boards = copy.directory.difference(&replica.state.active);
+            let boards = copy.directory.difference(&replica.state.active).difference(omitted);
             replica.restore_names(copy, &boards)?;
             if boards.is_empty() { Ok(()) } else { replica.record(Event::BoardsCreated(boards)) }
         })
@@ -123,17 +134,23 @@ impl<S: Store> Replica<S> {
         self.record(Event::TransactionsRecovered(transactions))
     }
 
-    /// On a device without active boards, lowers the visible cut below the unarchived entries that the log has lost, unless its
-    /// next commit must follow one. Returns whether it has, which the caller must save with [`Replica::finish_removal`].
+    /// Lowers the visible cut below the unarchived entries that the log has lost, unless the next commit must follow one. It
+    /// follows all that the boards show, so they stay the same. Returns whether it has, which the caller must save with
+    /// [`Replica::finish_removal`].
     fn exclude_lost_relay_data(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
-        if !state.active.is_empty() || state.is_gateway() || state.is_archive {
+        // The dependencies of a written-off entry are unknown, and the heads of an unverified board can omit an entry.
+        let has_unknown_past = state.shows_written_off()
+            || !(state.active.is_empty() || state.has_verified_boards(&state.active));
+        if has_unknown_past || state.is_gateway() || state.is_archive {
             return Ok(false);
         }
         let (archived, stored) =
             (state.visible.meet(&state.archived), state.visible.intersection(&state.whole));
         let cut = Walker::default().walk(&self.store, &archived, &stored, u64::MAX)?;
-        if cut == state.visible || !state.dependencies.is_subset(&cut) {
+        if cut == state.visible
+            || !state.board_heads.values().chain([&state.dependencies]).all(|heads| heads.is_subset(&cut))
+        {
             return Ok(false);
         }
         // This keeps the lost entries out of `cut_before_lowering`, which an empty snapshot must reach.

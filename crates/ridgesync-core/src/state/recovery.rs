@@ -60,6 +60,11 @@ pub struct RecoveryState {
 }
 
 impl RecoveryState {
+    /// The boards that have a name.
+    pub fn get_directory(&self) -> &BoardSet {
+        &self.directory
+    }
+
     /// The boards of which the device keeps anything.
     pub(crate) fn collect_stored_boards(&self) -> BoardSet {
         self.members.union(&self.hidden).union(&self.retained)
@@ -112,6 +117,11 @@ impl View {
             && (!state.archived.contains(dot)
                 || dot.writer.device() == state.device
                 || state.pinned_dots.contains(dot))
+    }
+
+    /// Those of `boards` whose name this view lacks.
+    pub fn select_unnamed_boards(&self, boards: &BoardSet) -> BoardSet {
+        boards.difference(&self.0.directory)
     }
 
     /// The records that bring `copy` to the state of this view.

@@ -1,5 +1,7 @@
 //! Replicas that are filled from what a damaged store has left, and relay data that a full disk drops.
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
@@ -224,6 +226,44 @@ fn an_archive_learns_of_the_lost_entries_that_a_tablet_shows() {
     fleet.change_replica_set(tablet, "Y", "");
     (0..2).for_each(|_| _ = fleet.run_meeting(tablet, archive, true));
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [Some(0); 2]);
+}
+
+#[test]
+fn a_former_gateway_that_loses_its_log_counts_each_addition_once() {
+    let mut lowering_count = 0;
+    for seed in 0..150 {
+        let (mut fleet, [archive, gateway]) = (Fleet::new(&["*", "X", "Y", "XY", ""]), [0, 4]);
+        let (mut random, mut counts) = (ChaCha8Rng::seed_from_u64(seed), [0, 0]);
+        let mut run_actions = |fleet: &mut Fleet, action_count| {
+            for _ in 0..action_count {
+                let (author, index) = [(1, 0), (2, 1), (3, 0), (3, 1)][random.random_range(0..4)];
+                if random.random_bool(0.5) {
+                    fleet.add(author, ["X", "Y"][index]);
+                    counts[index] += 1;
+                }
+                let peer = random.random_range(0..8).min(gateway);
+                if peer != author {
+                    fleet.run_meeting(author, peer, true);
+                }
+            }
+        };
+        run_actions(&mut fleet, 4);
+        fleet.change_replica_set(gateway, "Y", "");
+        fleet.run_meeting(gateway, 2, false);
+        run_actions(&mut fleet, 1);
+        let (view, shown_count) = (fleet.replicas[gateway].view(), fleet.get_count(gateway, 'Y'));
+        lose_log(&mut fleet, gateway);
+        lowering_count += u32::from(fleet.replicas[gateway].view().visible_cut() != view.visible_cut());
+        assert_eq!(fleet.get_count(gateway, 'Y'), shown_count, "seed {seed}");
+        run_actions(&mut fleet, 4);
+        (0..2).for_each(|_| fleet.meet_all());
+        assert_eq!(
+            [archive, gateway].map(|device| fleet.get_count(device, 'Y')),
+            [Some(counts[1]); 2],
+            "seed {seed}"
+        );
+    }
+    assert!(lowering_count > 0, "lowering_count is {lowering_count}");
 }
 
 #[test]

@@ -22,14 +22,8 @@ use super::error::{DiskError, DiskResult};
 use super::mirror::find_commit_count;
 use super::recent::CommitRecord;
 use super::run::decode_run;
-use super::{
-    DATABASE_FILE_NAME, DiskStore, LOG_FILE_NAME, RESERVE_FILE_NAME, STORE_DIRECTORY_NAME, pairs,
-    scan_sectors,
-};
-use crate::files::{open_private_file, sync_parent_directory};
-
-/// An empty file in an archive's store, whose log lacks entries that the archive may have had.
-const LOSS_MARKER_FILE_NAME: &str = "lost-entries";
+use super::{DATABASE_FILE_NAME, LOG_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
+use crate::files::open_private_file;
 
 /// How often a read is tried before its error counts.
 const READ_ATTEMPT_COUNT: usize = 3;
@@ -119,11 +113,9 @@ impl DamagedStore {
         })
     }
 
-    /// Whether [`DamagedStore::scan_entries`] has found every entry, up to the last commit that appended to `mirror`,
-    /// and no earlier damage has lost one.
+    /// Whether [`DamagedStore::scan_entries`] has found every entry, up to the last commit that appended to `mirror`.
     pub(crate) fn has_all_entries(&self, mirror: &[u8]) -> bool {
         self.intact_commit_count.get().is_some_and(|count| count >= find_commit_count(mirror, 0))
-            && matches!(self.log_path.with_file_name(LOSS_MARKER_FILE_NAME).try_exists(), Ok(false))
     }
 
     /// Visits the rows on every leaf page, each with its value.
@@ -222,19 +214,6 @@ impl DamagedStore {
             }
             result => result.map(Some),
         }
-    }
-}
-
-impl DiskStore {
-    /// Records durably whether the log may have lost entries, for [`DamagedStore::has_all_entries`] in a later rebuild.
-    pub(crate) fn set_loss_marker(&self, has_lost_entries: bool) -> Result<(), StoreError> {
-        if self.is_in_memory() {
-            return Ok(());
-        }
-        let path = self.directory_lock().path.join(STORE_DIRECTORY_NAME).join(LOSS_MARKER_FILE_NAME);
-        let result =
-            if has_lost_entries { open_private_file(&path).map(drop) } else { fs::remove_file(&path) };
-        Ok(result.and_then(|()| sync_parent_directory(&path)).map_err(DiskError::from)?)
     }
 }
 

@@ -4,6 +4,7 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Delivery};
 
 use super::EventLoop;
+use crate::loss_marker::LossMarker;
 use crate::recovery::{rebuild_replica, remove_quarantine};
 use crate::writer::request::Reply;
 use crate::{Error, Result};
@@ -139,6 +140,7 @@ impl EventLoop {
             tracing::warn!(%error, "cannot copy the removed database");
         }
         self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, Some(&view), self.clock.now())?);
+        self.loss_marker = LossMarker::open(self.replica());
         self.mirror_verifier = None;
         self.generation += 1;
         // The new store counts its commits from 0, and the caller publishes its state.

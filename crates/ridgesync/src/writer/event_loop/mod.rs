@@ -20,6 +20,7 @@ use super::unsaved_revocations::read_unsaved_notices;
 use crate::board_mirror::BoardMirror;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
+use crate::loss_marker::LossMarker;
 use crate::mirroring::{complete_mirror, trim_mirror};
 use crate::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
 use crate::store::{DirectoryLock, MirrorVerifier};
@@ -66,6 +67,7 @@ pub(super) struct EventLoop {
     /// The own entries that peers have reported as archived in this run, whether or not the store has recorded that.
     archived_own_dots: DotSet,
     board_mirror: BoardMirror,
+    loss_marker: LossMarker,
     pending_salvage: PendingSalvage,
     needs_advance: bool,
     /// The monotonic time at which `needs_advance` is set again.
@@ -89,6 +91,7 @@ impl EventLoop {
         Ok(Self {
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
+            loss_marker: LossMarker::open(&replica),
             replica: Some(replica),
             config,
             board_mirror,
@@ -413,9 +416,6 @@ impl EventLoop {
         if let Delivery::Damaged(range) = delivery {
             tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
             self.counts.count_damage();
-            if self.config.is_archive {
-                self.store().set_loss_marker(true).inspect_err(|_| self.replica().roll_back())?;
-            }
         }
         if let Delivery::Archived(cut) = &delivery {
             self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
@@ -427,8 +427,12 @@ impl EventLoop {
     /// Publishing wakes every session, so a flush that changed nothing publishes nothing.
     fn flush(&mut self) -> Result<(), StoreError> {
         let now = self.clock.now();
-        restore_own_entries(self.replica(), now).inspect_err(|_| self.replica().roll_back())?;
-        let changes = self.replica().flush()?;
+        let replica = self.replica.as_mut().expect("the loop ends when a rebuild fails");
+        restore_own_entries(replica, now)
+            .and_then(|()| self.loss_marker.update_before_flush(replica))
+            .inspect_err(|_| replica.roll_back())?;
+        let changes = replica.flush()?;
+        self.loss_marker.update_after_flush(replica);
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
