@@ -491,7 +491,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
 | [successor-deletes-merged-namesake](bug-successor-deletes-merged-namesake.md) | The successor of a task of 0.3.0 deleted its merged namesake |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
-| [tablet-depends-on-lost-relay-data](bug-tablet-depends-on-lost-relay-data.md) | Open: a rebuilt tablet depends on a transaction that it has only relayed |
+| [tablet-depends-on-lost-relay-data](bug-tablet-depends-on-lost-relay-data.md) | A rebuilt tablet depended on a transaction that it had only relayed |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
 | [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |
 | [transfer-skips-reissue](bug-transfer-skips-reissue.md) | A state transfer across a written-off id made a tablet skip its reissue |
@@ -523,8 +523,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-without-archive-hides-edits](bug-write-off-without-archive-hides-edits.md) | Without an archive, edits that followed a written-off create or move stayed hidden |
 | [rebuild-hides-next-write](bug-rebuild-hides-next-write.md) | The first write after a rebuild was acknowledged but not shown |
 | [memory-tablet-cannot-restart](bug-memory-tablet-cannot-restart.md) | A tablet without a database did not start on a full disk |
-| [restored-archive-dates-empty-board](bug-restored-archive-dates-empty-board.md) | Open: a restored and then rebuilt archive dates an empty board as current |
-| [loss-marker-outlives-refill](bug-loss-marker-outlives-refill.md) | Open: after one loss of entries, each rebuild of an archive forgets empty boards |
+| [restored-archive-dates-empty-board](bug-restored-archive-dates-empty-board.md) | A restored and then rebuilt archive dated an empty board as current |
+| [loss-marker-outlives-refill](bug-loss-marker-outlives-refill.md) | After one loss of entries, each rebuild of an archive forgot empty boards |
 | [unreadable-mirror-is-kept](bug-unreadable-mirror-is-kept.md) | Open: a mostly unreadable mirror is never replaced |
 | [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |
 | [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | Open: a retry stays if the backup predates a fast clock's write |
