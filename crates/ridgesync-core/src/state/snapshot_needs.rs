@@ -140,7 +140,17 @@ impl State {
                 && staged.difference(&self.archived).is_subset(&self.whole)
         };
         let groups = self.snapshots.group_by_cut(&boards).filter(|(staged, _)| is_newer(staged));
+        let older_groups = self
+            .snapshots
+            .group_by_cut(&boards)
+            .filter(|(staged, _)| count_archived(staged) < count_archived(cut));
+        let find_gaps = |(staged, boards): (&Cut, BoardSet)| {
+            let dots = cut.intersection(&self.archived).difference(staged).difference(&self.whole);
+            self.coverage.find_uncovered_boards(&boards, &dots)
+        };
+        // A snapshot with pieces of several cuts is only as recent as its oldest, unless the log has the history since.
         BoardSet::union_all(groups.map(|(_, boards)| boards))
+            .difference(&BoardSet::union_all(older_groups.map(find_gaps)))
             .union(&self.find_unexpired_parts(&boards, cut))
             .union(&self.find_later_carried_parts(&boards, cut))
     }

@@ -189,7 +189,7 @@ impl Fetch {
                 let round = self.rounds[index].as_mut().expect("the round has finished");
                 (self.has_finished[index], round.is_listed, round.is_check_due) = (false, false, true);
                 round.asked.retain(|stream, _| self.streams.contains_key(stream));
-                (round.snapshot_boards, round.gap_boards, self.refreshed_boards) = Default::default();
+                (round.snapshot_boards, round.gap_scopes, self.refreshed_boards) = Default::default();
             }
             requests.extend(self.list_requests(URGENT, inputs, (peer, crew), channel));
         }
@@ -342,7 +342,7 @@ impl Fetch {
                 (!active.crew_scope.is_empty()).then_some(ProtocolPath::CrewScope)
             }
             Request::CatchUp(request) if stream == GAPS => {
-                round.gap_boards = round.gap_boards.union(&request.scope);
+                round.gap_scopes.push(request.scope.set.clone());
                 None
             }
             Request::Snapshots(request) => {

@@ -70,7 +70,7 @@ pub struct Round {
     pub snapshot_boards: BoardSet,
     pub served_boards: BoardSet,
     /// The scopes of the requests on [`GAPS`].
-    pub gap_boards: BoardSet,
+    pub gap_scopes: Vec<BoardSet>,
 }
 
 /// The requests of a round on one stream.

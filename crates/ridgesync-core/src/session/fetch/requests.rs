@@ -291,10 +291,15 @@ pub fn request_snapshots(
     })
 }
 
-/// Asks for the slices that keep snapshots from being shown. The peer must cover the whole scope, so that has one kind.
+/// Asks for the slices that keep snapshots from being shown. The peer must cover the whole scope.
 fn request_gaps(situation: &Situation<'_>) -> Option<Request> {
     let (state, peer_visible) = (situation.inputs.state, &situation.peer.visible);
-    let (mut boards, complete) = (state.find_blocked_snapshots(), state.snapshots.get_complete_boards());
+    let (blocked, complete) = (state.find_blocked_snapshots(), state.snapshots.get_complete_boards());
+    let asked_scopes = &situation.round.gap_scopes;
+    // A peer may cover only the boards of a rebase or only the joining ones, so each kind is first asked for alone.
+    let mut scopes = [&state.active, &state.joining].into_iter().map(|kind| blocked.intersection(kind));
+    let mut boards =
+        scopes.find(|scope| !scope.is_empty() && !asked_scopes.contains(scope)).unwrap_or(blocked);
     if boards.is_empty() {
         boards = state.find_unreplayable(&state.list_replacements().intersection(complete), &state.visible);
     }
@@ -303,7 +308,8 @@ fn request_gaps(situation: &Situation<'_>) -> Option<Request> {
         // A board of which the peer has sent no snapshot can be its own. Blocked snapshots can wait for that rebase, so its
         // request displaces theirs once in each round.
         let unsent = state.find_boards_to_replace(&state.find_rebase_cut()).difference(complete);
-        let is_due = boards.is_empty() || !unsent.is_subset(&situation.round.gap_boards);
+        let is_due =
+            boards.is_empty() || !unsent.is_subset(&BoardSet::union_all(asked_scopes.iter().cloned()));
         if is_due && !unsent.is_empty() && unsent.is_subset(&situation.round.snapshot_boards) {
             (boards, from) = (unsent, Some(state.visible.clone()));
         }
