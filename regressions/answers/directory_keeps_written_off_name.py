@@ -1,5 +1,5 @@
 """Expected: after the write-off of a rename, all holders of the board show the same name (O9, B5).
-Open: a tablet that has that name only from the directory, and joins after the write-off, keeps it.
+A tablet has that name only from the directory, and joins after the write-off.
 """
 
 from support.api import get_board_info, update_board

@@ -37,8 +37,9 @@ for _ in range(4):
     relay.sync_with(archive)
     tablet.sync_with(relay)
 assert tablet.read_items(board) == archive.read_items(board)
+name = get_board_info(tablet, board)["name"]
+check_condition(name == "Division A", f"before it meets the archive, the tablet shows the name {name!r}")
 for node in (tablet, witness, relay) * 3:
     node.sync_with(archive)
-names = {node.name: get_board_info(node, board)["name"] for node in (archive, witness, tablet)}
-print("relay:", get_board_info(relay, board)["name"])
-check_condition(set(names.values()) == {"Division A"}, f"the holders show the names {names}")
+names = {node.name: get_board_info(node, board)["name"] for node in (archive, witness, tablet, relay)}
+check_condition(set(names.values()) == {"Division A"}, f"the devices show the names {names}")

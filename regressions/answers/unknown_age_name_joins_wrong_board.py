@@ -1,5 +1,5 @@
 """Expected: a join by a name that two of the peer's boards have is refused (A19).
-Open: after an upgrade from 0.4.0, the tablet ignores the renames of a peer that does not store the board.
+The tablet has the names from release 0.4.0, and has met an archive since its upgrade.
 """
 
 import contextlib

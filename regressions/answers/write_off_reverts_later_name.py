@@ -1,6 +1,6 @@
 """Expected: a name from an archive does not revert to an earlier one, and a join by name succeeds (I28,
 A19).
-Open: an unrelated write-off drops all name stamps.
+An unrelated write-off has invalidated the stamps of all names.
 """
 
 import contextlib

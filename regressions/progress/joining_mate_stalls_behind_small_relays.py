@@ -1,5 +1,5 @@
 """Expected: a stale crew behind three relays becomes current through interrupted meetings (B2, R4, G13).
-Open: if two relays are small, a tablet with an open join stays stale.
+Two relays are small, and the gateway lacks the history of the board that a stale tablet joins.
 """
 
 from support.stale_crews import check_stale_crew

@@ -1,5 +1,5 @@
 """Expected: a stale tablet behind two relays becomes current through interrupted meetings (B2, R4).
-Open: with a crew mate that is current on two of its three boards, it stays stale.
+The gateway has begun its snapshot of one board from the stale tablet, and finished it from a current relay.
 """
 
 import contextlib

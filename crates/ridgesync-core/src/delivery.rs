@@ -84,6 +84,10 @@ pub enum Delivery {
     RepairedCut(DotSet),
     /// Board names.
     Names(Vec<(BoardId, String)>),
+    /// The boards of the next [`Delivery::Names`], and the stamps of those names that come from a rename.
+    NameStamps(BoardSet, crate::peer_cache::NameStamps),
+    /// An archive's names of boards whose name here is of unknown age.
+    NamesConfirmed(crate::replica::ConfirmedNames),
     /// The host must drop the notices whose signature is invalid before it ingests these.
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.

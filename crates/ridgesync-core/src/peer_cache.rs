@@ -35,15 +35,23 @@ pub(crate) enum CacheKey {
     UnnamedDevices,
     /// For each board whose name a peer's directory has given, the stamp of the rename to that name.
     NameStamps,
-    /// The boards whose name has come from a peer that sends those stamps. Without one, such a name is the first.
+    /// The boards whose name is confirmed, as `replica::names` explains. Without a stamp, such a name is the first.
     StampedBoards,
 }
 
 pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;
 
+/// In [`NameStamps`], marks a name that comes from a rename which may be written off.
+pub(crate) const UNKNOWN_STAMP: crate::Stamp = crate::Stamp(0);
+
 /// The value of [`CacheKey::NameStamps`].
 pub(crate) fn load_name_stamps(store: &dyn StoreReader) -> NameStamps {
     CacheKey::NameStamps.load_value(store).unwrap_or_default()
+}
+
+/// The value of [`CacheKey::StampedBoards`].
+pub(crate) fn load_stamped_boards(store: &dyn StoreReader) -> crate::BoardSet {
+    CacheKey::StampedBoards.load_value(store).unwrap_or_default()
 }
 
 impl CacheKey {

@@ -11,7 +11,7 @@ use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::peer_cache::load_name_stamps;
 use crate::state::{BoardLabel, Event};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, Entry, Stamp, Time};
+use crate::{BoardId, Dot, Entry, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages a transaction that renames, closes or reopens the active `board`.
@@ -126,23 +126,7 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// Makes a peer's `name` the one that `board` gets if its rename is written off, while snapshots replace the active
-    /// boards after a write-off. The directory may have given this device only the name of that rename.
-    pub(super) fn replace_first_name(&mut self, board: BoardId, name: &str) -> Result<(), StoreError> {
-        let (state, label) = (&self.state, self.state.get_label(board));
-        let shown = state.names.get(&board).map(|name| name.to_string());
-        if state.shows_written_off()
-            && state.active.contains(board)
-            && label.name_stamp != Stamp(0)
-            && shown.as_deref() != Some(name)
-        {
-            self.record_label(board, BoardLabel { name_stamp: Stamp(0), ..label }, Some(name.to_owned()))?;
-            self.record_label(board, label, shown)?;
-        }
-        Ok(())
-    }
-
-    fn record_label(
+    pub(super) fn record_label(
         &mut self,
         board: BoardId,
         label: BoardLabel,

@@ -97,11 +97,9 @@ impl<S: Store> Replica<S> {
                 self.downloads.release_joins();
                 Ok(())
             }
-            Delivery::Names(mut names) => {
-                names.iter().try_for_each(|(board, name)| self.replace_first_name(*board, name))?;
-                names.retain(|(board, _)| !self.state.directory.contains(*board));
-                if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
-            }
+            Delivery::Names(names) => self.learn_names(names),
+            Delivery::NameStamps(boards, stamps) => self.learn_name_stamps(&boards, stamps),
+            Delivery::NamesConfirmed(confirmed) => self.confirm_names(confirmed),
             Delivery::Notices(notices) => {
                 notices.into_iter().try_for_each(|signed| self.learn_notice(signed))
             }

@@ -3,9 +3,8 @@
 use std::cell::LazyCell;
 
 use super::{Frontier, Replica};
-use crate::peer_cache::CacheKey;
 use crate::state::{Event, create_placeholder};
-use crate::store::{Store, StoreError, Table};
+use crate::store::{Store, StoreError};
 use crate::{DotRange, DotSet, Entry};
 
 impl<S: Store> Replica<S> {
@@ -17,10 +16,8 @@ impl<S: Store> Replica<S> {
         if dots.is_empty() {
             return self.complete_write_offs();
         }
-        // The stamp of a written-off rename would keep out an earlier, valid one.
-        for key in [CacheKey::NameStamps, CacheKey::StampedBoards] {
-            self.store.put_value(Table::Baselines, &key.to_bytes(), None)?;
-        }
+        self.invalidate_renames()?;
+        let state = &self.state;
         let reissued_dots = state.compute_reissued_dots();
         let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());
         self.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| match reissued_dots

@@ -126,10 +126,6 @@ pub(super) struct Channel {
     pub trimmed_dots: HashSet<Dot>,
     /// See [`Session::take_peer_renames`](super::Session::take_peer_renames).
     pub peer_renames: Vec<(crate::BoardId, String)>,
-    /// The last value of `CacheKey::NameStamps` that this session has delivered, which the store may not have yet.
-    pub name_stamps: crate::peer_cache::NameStamps,
-    /// The same for `CacheKey::StampedBoards`.
-    pub stamped_boards: BoardSet,
     pub progress: Progress,
     pub permit: WorkPermit,
     /// The earliest time at which something that waits can continue.
@@ -154,8 +150,6 @@ impl Channel {
             sent_dots: DotSet::new(),
             trimmed_dots: HashSet::default(),
             peer_renames: Vec::new(),
-            name_stamps: Default::default(),
-            stamped_boards: BoardSet::default(),
             progress: Progress::default(),
             permit: WorkPermit::default(),
             wake_ms: 0,

@@ -2,27 +2,51 @@
 
 use super::channel::{Inputs, Peer};
 use super::wire::{Response, deserialize, features};
-use crate::peer_cache::{NameStamps, load_name_stamps};
+use crate::peer_cache::{NameStamps, UNKNOWN_STAMP, load_name_stamps, load_stamped_boards};
 use crate::serialization::serialize;
-use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH, Stamp};
+use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 
 const NAMES_PER_FRAME: usize = 512;
 
 /// The stamp of each name in the directory that is known to come from a rename.
 pub(super) fn collect_name_stamps(inputs: &Inputs<'_>) -> NameStamps {
-    let mut stamps = load_name_stamps(inputs.store);
-    let labeled = inputs.state.labels.iter().map(|(board, label)| (*board, label.name_stamp));
-    stamps.extend(labeled.filter(|(_, stamp)| *stamp != Stamp::default()));
-    stamps
+    let stamps = load_name_stamps(inputs.store).into_iter().filter(|(_, stamp)| *stamp != UNKNOWN_STAMP);
+    stamps.chain(inputs.state.list_rename_stamps()).collect()
+}
+
+/// The boards whose label may have a written-off rename.
+fn find_doubtful_labels(inputs: &Inputs<'_>) -> BoardSet {
+    let state = inputs.state;
+    if state.applied_write_offs.is_empty() {
+        return BoardSet::default();
+    }
+    let unconfirmed = state.directory.difference(&load_stamped_boards(inputs.store));
+    if state.shows_written_off() {
+        unconfirmed
+    } else {
+        unconfirmed.difference(&state.active.difference(&state.hidden))
+    }
 }
 
 /// The whole response with the names of `boards`. It has no pages, because `Request::Names(None)` cannot say which
 /// names an earlier page has brought. The stamps of a frame's names follow them, if they have any.
 pub(super) fn encode_names(inputs: &Inputs<'_>, peer: &Peer, boards: &BoardSet) -> Vec<Response> {
+    // An archive takes renames only from entries, and needs the first name if those are written off.
+    let (state, is_peer_archive) = (inputs.state, inputs.config.is_peer_archive);
+    let get_first_name = |board| state.get_first_name(board).filter(|_| is_peer_archive);
     let names: Vec<(BoardId, &str)> =
-        boards.iter().map(|board| (board, &*inputs.state.names[&board])).collect();
+        boards.iter().map(|board| (board, get_first_name(board).unwrap_or(&state.names[&board]))).collect();
     let has_stamps = !names.is_empty() && peer.has_feature(features::RENAMES);
-    let all_stamps = if has_stamps { collect_name_stamps(inputs) } else { NameStamps::new() };
+    let mut all_stamps = NameStamps::new();
+    if has_stamps {
+        all_stamps = load_name_stamps(inputs.store);
+        let doubtful = find_doubtful_labels(inputs);
+        let labeled = state.list_rename_stamps().filter(|(board, _)| get_first_name(*board).is_none());
+        all_stamps.extend(
+            labeled
+                .map(|(board, stamp)| (board, if doubtful.contains(board) { UNKNOWN_STAMP } else { stamp })),
+        );
+    }
     let compress = |names: &[(BoardId, &str)]| {
         let stamps: NameStamps =
             names.iter().filter_map(|(board, _)| Some((*board, *all_stamps.get(board)?))).collect();

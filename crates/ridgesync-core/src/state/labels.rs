@@ -40,6 +40,19 @@ impl BoardLabel {
 }
 
 impl State {
+    /// The boards whose label has a rename, each with its stamp.
+    pub fn list_rename_stamps(&self) -> impl Iterator<Item = (BoardId, Stamp)> {
+        let stamps = self.labels.iter().map(|(board, label)| (*board, label.name_stamp));
+        stamps.filter(|(_, stamp)| *stamp != Stamp::default())
+    }
+
+    /// The name that `board` has here without the renames in its label.
+    pub fn get_first_name(&self, board: BoardId) -> Option<&str> {
+        let is_renamed = self.get_label(board).name_stamp != Stamp::default();
+        if is_renamed { self.added.first_names.get(&board) } else { self.names.get(&board) }
+            .map(AsRef::as_ref)
+    }
+
     pub fn get_label(&self, board: BoardId) -> BoardLabel {
         self.labels.get(&board).copied().unwrap_or_default()
     }

@@ -15,6 +15,7 @@ mod requests;
 mod snapshots;
 mod steps;
 mod transfer;
+mod unconfirmed_names;
 mod verified_snapshots;
 
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
 use self::needs::{RELAY, RENAMES, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
-use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED};
+use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED, UNCONFIRMED_NAMES};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
 use self::requests::create_urgent_request;
@@ -84,9 +85,9 @@ impl Fetch {
         !self.streams.is_empty()
     }
 
-    /// Whether any response other than that with names is open.
+    /// Whether any response other than those with names is open.
     pub fn is_awaiting_data(&self) -> bool {
-        self.streams.keys().any(|stream| *stream != NAMES)
+        self.streams.keys().any(|stream| !matches!(*stream, NAMES | UNCONFIRMED_NAMES))
     }
 
     pub fn is_awaiting_urgent(&self) -> bool {
@@ -273,6 +274,7 @@ impl Fetch {
         let takes_renames = inputs.config.requests_renames && !self.has_finished[RELAY];
         let is_allowed = |stream| match stream {
             RENAMES => takes_renames,
+            UNCONFIRMED_NAMES => has_named_boards,
             _ => index != RELAY || takes_relay_data || (stream == NAMES && takes_names),
         };
         // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.
@@ -370,7 +372,7 @@ impl Fetch {
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
-                NAMES | RENAMES | VERIFIED_SNAPSHOTS => false,
+                NAMES | RENAMES | UNCONFIRMED_NAMES | VERIFIED_SNAPSHOTS => false,
                 stream if stream.is_urgent() => false,
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };

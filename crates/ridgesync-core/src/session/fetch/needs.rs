@@ -37,6 +37,8 @@ pub const RENAMES: Stream = Stream(22);
 pub const VERIFIED_SNAPSHOTS: Stream = Stream::VERIFIED_SNAPSHOTS;
 /// All other archived entries. Release 0.4.0 asks for them on stream 22.
 pub const ARCHIVED: Stream = Stream(24);
+/// An archive's names of the boards whose name here is of unknown age.
+pub const UNCONFIRMED_NAMES: Stream = Stream(25);
 
 /// Indices of the rounds, and of their turns in the scheduler.
 pub const URGENT: usize = 0;
@@ -46,7 +48,7 @@ pub const VERIFICATION: usize = 2;
 /// The streams of each round, in the order of their requests.
 pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
-    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED],
+    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED, UNCONFIRMED_NAMES],
     &[VERIFIED_SNAPSHOTS],
 ];
 

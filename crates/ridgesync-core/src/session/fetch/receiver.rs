@@ -1,18 +1,19 @@
 //! One open request, and the state of its response.
 
-use super::needs::RENAMES;
+use super::needs::{RENAMES, UNCONFIRMED_NAMES};
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
+use super::unconfirmed_names::create_confirmation;
 use crate::codec::decode_dot_set;
-use crate::peer_cache::{CacheKey, load_name_stamps};
+use crate::peer_cache::load_stamped_boards;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::{collect_name_stamps, decode_names};
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream, features};
 use crate::state::StagingOptions;
-use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
+use crate::{BoardSet, Delivery, DotSet, MAX_BOARD_NAME_LENGTH, ProtocolPath, View};
 
 pub struct OpenStream {
     pub request: Request,
@@ -68,6 +69,11 @@ impl OpenStream {
     ) -> Result<(), SessionError> {
         if let Response::End { has_more } = response {
             self.deliver_buffered(&mut channel.deliveries);
+            if let (UNCONFIRMED_NAMES, Request::Renames(boards), false) =
+                (stream, &self.request, self.outcome.is_cancelled)
+            {
+                channel.deliveries.push(create_confirmation(Vec::new(), boards, &self.view.0, peer));
+            }
             (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
             return Ok(());
         }
@@ -193,9 +199,22 @@ impl OpenStream {
             (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
                 receiver.receive_slots(&frame)?
             }
+            (Response::Renames(renames), Request::Renames(_), _) if stream == UNCONFIRMED_NAMES => {
+                let names = renames.into_iter().map(|(board, stamp, name)| (board, Some(stamp), name));
+                let names = names.filter(|(_, _, name)| name.len() <= MAX_BOARD_NAME_LENGTH).collect();
+                channel.deliveries.push(create_confirmation(names, &BoardSet::default(), state, peer));
+            }
+            (Response::Names(bytes), Request::Names(_), _) if stream == UNCONFIRMED_NAMES => {
+                let (names, stamps) = decode_names(&bytes)?;
+                let names = names
+                    .into_iter()
+                    .map(|(board, name)| (board, stamps.get(&board).copied(), name))
+                    .collect();
+                channel.deliveries.push(create_confirmation(names, &BoardSet::default(), state, peer));
+            }
             (Response::Renames(renames), Request::Renames(_), _) => {
                 let known = collect_name_stamps(inputs);
-                let stamped: BoardSet = CacheKey::StampedBoards.load_value(inputs.store).unwrap_or_default();
+                let stamped = load_stamped_boards(inputs.store);
                 // A name of unknown age yields only to a peer that stores the board.
                 let is_comparable = |board| {
                     known.contains_key(&board)
@@ -212,18 +231,10 @@ impl OpenStream {
                 channel.peer_renames.extend(decode_names(&bytes)?.0)
             }
             (Response::Names(bytes), Request::Names(_), _) => {
-                let (names, mut stamps) = decode_names(&bytes)?;
-                stamps.retain(|board, _| !inputs.state.directory.contains(*board));
-                let added = BoardSet::from_iter(names.iter().map(|(board, _)| *board))
-                    .difference(&inputs.state.directory);
-                if !added.is_empty() && peer.has_feature(features::RENAMES) {
-                    let stored = CacheKey::StampedBoards.load_value(inputs.store).unwrap_or_default();
-                    channel.stamped_boards = channel.stamped_boards.union(&stored).union(&added);
-                    channel.deliveries.push(CacheKey::StampedBoards.store_value(&channel.stamped_boards));
-                }
-                if !stamps.is_empty() {
-                    channel.name_stamps.extend(load_name_stamps(inputs.store).into_iter().chain(stamps));
-                    channel.deliveries.push(CacheKey::NameStamps.store_value(&channel.name_stamps));
+                let (names, stamps) = decode_names(&bytes)?;
+                if peer.has_feature(features::RENAMES) {
+                    let boards = names.iter().map(|(board, _)| *board).collect();
+                    channel.deliveries.push(Delivery::NameStamps(boards, stamps));
                 }
                 channel.deliveries.push(Delivery::Names(names))
             }

@@ -3,10 +3,11 @@
 use super::carried_snapshots::request_carried_snapshots;
 use super::needs::{
     ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, Situation,
-    UNARCHIVED,
+    UNARCHIVED, UNCONFIRMED_NAMES,
 };
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
+use super::unconfirmed_names::request_unconfirmed_names;
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
 use crate::session::names::collect_name_stamps;
@@ -18,6 +19,11 @@ use crate::{BoardSet, DotSet};
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
     let inventory = situation.peer.inventory.as_ref()?;
+    let is_new = |request: &Request| {
+        round.is_due(stream)
+            || (round.count_requests(stream) < MAX_REQUEST_COUNT
+                && round.get_request(stream) != Some(request))
+    };
     match stream {
         NAMES if round.is_due(stream) && config.requests_known_names => {
             Some(Request::Names(Some(state.directory.clone().into())))
@@ -27,18 +33,18 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             .is_due(stream)
             .then(|| Request::Names(Some(state.active.difference(&state.directory).into()))),
         // The peer's directory can arrive in two parts.
-        NAMES => request_names(situation, inventory).filter(|request| {
-            round.is_due(stream)
-                || (round.count_requests(stream) < MAX_REQUEST_COUNT
-                    && round.get_request(stream) != Some(request))
-        }),
+        NAMES => request_names(situation, inventory).filter(is_new),
+        UNCONFIRMED_NAMES => request_unconfirmed_names(situation).filter(is_new),
         RENAMES if round.is_due(stream) => request_renames(situation),
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
             request_undelivered_entries(state, unarchived.difference(&state.relay_floor))
         }
         // Earlier streams make some of these entries unnecessary, and measure the link.
-        ARCHIVED if round.is_due(stream) && situation.open_streams.iter().all(|open| *open == NAMES) => {
+        ARCHIVED
+            if round.is_due(stream)
+                && situation.open_streams.iter().all(|open| matches!(*open, NAMES | UNCONFIRMED_NAMES)) =>
+        {
             request_archived_entries(situation, inventory)
         }
         _ if state.is_archive => None,

@@ -1,12 +1,13 @@
 //! Sends snapshots: state transfers from the empty cut.
 
+use std::cell::LazyCell;
 use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
 use crate::items::{BoardMap, Slot};
-use crate::peer_cache::CacheKey;
+use crate::peer_cache::{CacheKey, load_name_stamps};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
@@ -134,8 +135,14 @@ impl SnapshotSource {
             }
         }
         let mut parts = VecDeque::new();
+        let name_stamps = LazyCell::new(|| load_name_stamps(inputs.store));
         for (board, pieces, is_verified) in boards {
-            let mut name = state.names.get(&board).map(|name| name.to_string());
+            // A peer that has the board needs only its first name, which shows if a rename is written off.
+            let mut name = if request.held_boards.contains(board) {
+                state.get_first_name(board).filter(|_| !name_stamps.contains_key(&board)).map(str::to_owned)
+            } else {
+                state.names.get(&board).map(|name| name.to_string())
+            };
             for (piece, is_large) in pieces.into_iter().flat_map(|piece| divide_piece(piece, !has_feature)) {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
