@@ -86,6 +86,8 @@ pub enum Delivery {
     Names(Vec<(BoardId, String)>),
     /// The boards of the next [`Delivery::Names`], and the stamps of those names that come from a rename.
     NameStamps(BoardSet, crate::peer_cache::NameStamps),
+    /// A tablet's first names of boards whose name here comes from a rename.
+    FirstNames(Vec<(BoardId, String)>),
     /// An archive's names of boards whose name here is of unknown age.
     NamesConfirmed(crate::replica::ConfirmedNames),
     /// The host must drop the notices whose signature is invalid before it ingests these.

@@ -99,6 +99,7 @@ impl<S: Store> Replica<S> {
             }
             Delivery::Names(names) => self.learn_names(names),
             Delivery::NameStamps(boards, stamps) => self.learn_name_stamps(&boards, stamps),
+            Delivery::FirstNames(names) => self.learn_first_names(names),
             Delivery::NamesConfirmed(confirmed) => self.confirm_names(confirmed),
             Delivery::Notices(notices) => {
                 notices.into_iter().try_for_each(|signed| self.learn_notice(signed))

@@ -75,6 +75,17 @@ impl<S: Store> Replica<S> {
         )
     }
 
+    /// Takes a tablet's first `names` in place of those that come from a rename. They stay unconfirmed.
+    pub(super) fn learn_first_names(&mut self, names: Vec<(BoardId, String)>) -> Result<(), StoreError> {
+        let mut stamps = load_name_stamps(&self.store);
+        for (board, name) in names {
+            if self.state.get_first_name(board) != Some(&name) && stamps.remove(&board).is_some() {
+                self.replace_first_name(board, name)?;
+            }
+        }
+        self.store_cached_value(CacheKey::NameStamps, &stamps)
+    }
+
     /// Replaces the unconfirmed names by an archive's. A board that this device shows takes only its first name that way.
     pub(super) fn confirm_names(&mut self, confirmed: ConfirmedNames) -> Result<(), StoreError> {
         let stamped = load_stamped_boards(&self.store);

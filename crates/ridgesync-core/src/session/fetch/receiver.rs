@@ -204,6 +204,13 @@ impl OpenStream {
                 let names = names.filter(|(_, _, name)| name.len() <= MAX_BOARD_NAME_LENGTH).collect();
                 channel.deliveries.push(create_confirmation(names, &BoardSet::default(), state, peer));
             }
+            (Response::Names(bytes), Request::Names(_), _)
+                if stream == UNCONFIRMED_NAMES && !inputs.config.is_peer_archive =>
+            {
+                let (mut names, stamps) = decode_names(&bytes)?;
+                names.retain(|(board, _)| !stamps.contains_key(board));
+                channel.deliveries.push(Delivery::FirstNames(names));
+            }
             (Response::Names(bytes), Request::Names(_), _) if stream == UNCONFIRMED_NAMES => {
                 let (names, stamps) = decode_names(&bytes)?;
                 let names = names

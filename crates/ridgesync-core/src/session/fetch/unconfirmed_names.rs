@@ -1,7 +1,7 @@
-//! Asks an archive for the unconfirmed board names. `replica::names` explains those.
+//! Asks for the unconfirmed board names. `replica::names` explains those.
 
 use super::needs::{NAMES, Situation};
-use crate::peer_cache::load_stamped_boards;
+use crate::peer_cache::{load_name_stamps, load_stamped_boards};
 use crate::replica::ConfirmedNames;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::wire::{Request, features};
@@ -11,22 +11,30 @@ use crate::{BoardId, BoardSet, Delivery, Stamp};
 /// A request cannot resume, so it has at most this many ranges of boards.
 const MAX_RANGE_COUNT: usize = 256;
 
-/// The request, if the peer is an archive that is not refilling. Without write-offs, only a rename can outdate a name.
+/// The request to an archive that is not refilling, or to a tablet. Without write-offs, only a rename can outdate a name.
 pub fn request_unconfirmed_names(situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, config, store, .. }, peer, .. } = *situation;
-    let inventory = peer.inventory.as_ref()?;
+    let (inventory, has_write_offs) = (peer.inventory.as_ref()?, !state.applied_write_offs.is_empty());
+    let can_answer = if config.is_peer_archive {
+        inventory.archived.is_subset(&inventory.visible)
+    } else {
+        has_write_offs
+    };
     if state.is_archive
-        || !(config.is_peer_archive && peer.has_feature(features::RENAMES))
-        || !inventory.archived.is_subset(&inventory.visible)
+        || !(can_answer && peer.has_feature(features::RENAMES))
         || !situation.has_active_response()
         || situation.is_open(NAMES)
     {
         return None;
     }
-    let (has_write_offs, shown) =
-        (!state.applied_write_offs.is_empty(), state.active.difference(&state.hidden));
+    let shown = state.active.difference(&state.hidden);
     let mut boards = state.directory.difference(&load_stamped_boards(store));
-    if !config.names && !situation.inputs.is_relaying() {
+    if !config.is_peer_archive {
+        // A tablet may lack a valid rename, so it is asked only where a shown board has the name of a rename that it lacks.
+        let lacks_rename =
+            |board: &BoardId| shown.contains(*board) && state.get_label(*board).name_stamp == Stamp(0);
+        boards = boards.intersection(&load_name_stamps(store).into_keys().filter(lacks_rename).collect());
+    } else if !config.names && !situation.inputs.is_relaying() {
         boards = boards.intersection(&shown);
     }
     if !has_write_offs {
