@@ -19,6 +19,8 @@ snapshots of all its neighbors' boards unasked, or keep history past the configu
 **Seed 1100884** has the same cause. The gateway learns that the entries are archived 65 hours before it meets the courier, and retention is 24 hours. The tablet behind the courier learns that it is stale in its last meeting.
 With a retention of 48 hours the seed still fails. With 64 hours, or with one more round trip, nothing is undelivered.
 
+**Seed 1201441** has it too. The tablet meets the gateway once, and only then does its request for snapshots reach a device with an uplink. With a second such meeting, or with the default retention period, nothing is undelivered.
+
 **Second attempt:** a relay fetched, unasked, the snapshots of its direct neighbors' boards whose history it lacks. Seed 1100884 then passed, but 502392 still failed.
 The relay cannot know whether a tablet has caught up elsewhere: for one that had, its metered meeting took 153,112 bytes instead of 947. That is undone.
 

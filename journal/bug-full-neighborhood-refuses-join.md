@@ -11,4 +11,5 @@ A request with the same version and more boards replaces that part. The limit st
 
 **Test.** `full_neighborhood_refuses_join`, and `a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_knows`.
 
-**Cost.** Such a join takes one more round trip if the relay must first learn the name.
+**Left.** Such a join takes one more round trip if the relay must first learn the name. No fix was tried: a relay without the name cannot tell that board from the ids that no board has, and has no room for all.
+`full_neighborhood_omits_unnamed_board` is an expected failure.

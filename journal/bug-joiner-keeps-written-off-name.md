@@ -10,8 +10,8 @@
 
 An earlier attempt let a snapshot without a rename replace the receiver's first name once the fleet had any write-off. It was undone: a tester showed that the snapshot of a holder that had not heard of a rename then reverted the present name on relays, and redirected joins by name. Names in the directory have no stamps that would tell the two apart.
 
-**Left.** So a tablet that has the name only from the directory keeps it.
+A tablet that has the name only from the directory [asks for it again](bug-names-of-unknown-age.md).
 
-**Test.** `joiner_keeps_written_off_name`. `directory_keeps_written_off_name` is expected to fail. `old_snapshot_reverts_name_on_relay` and `old_snapshot_redirects_join_by_name` show the faults of the attempt.
+**Test.** `joiner_keeps_written_off_name`. `old_snapshot_reverts_name_on_relay` and `old_snapshot_redirects_join_by_name` show the faults of the attempt.
 
 **Cost.** None.
