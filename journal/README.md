@@ -129,7 +129,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [own-edit-ties-with-write-back](bug-own-edit-ties-with-write-back.md) | A tablet's own edit tied with an archive's write-back of its retry |
 | [partial-holders-separate-in-part](bug-partial-holders-separate-in-part.md) | Open: without an archive, partial holders lose, double or misplace a task of 0.3.0 |
 | [reissue-misdirects-edits-of-twins](bug-reissue-misdirects-edits-of-twins.md) | Open: a write-off and its reissue lose or misdirect an edit of a twin of 0.3.0 |
-| [relay-gives-written-off-name](bug-relay-gives-written-off-name.md) | Open: a holder takes a written-off name from a relay |
+| [relay-gives-written-off-name](bug-relay-gives-written-off-name.md) | A holder took a written-off name from a relay |
 | [retitled-twin-stays-on-two-boards](bug-retitled-twin-stays-on-two-boards.md) | A task of 0.3.0 with a twin stayed on two boards, or survived its delete |
 | [retried-replacement-loses-edits](bug-retried-replacement-loses-edits.md) | Open: a retried delete and create of one id destroys the live item |
 | [retry-names-other-birth](bug-retry-names-other-birth.md) | Open: a retry is not recognized if one of its items has been replaced |
@@ -482,7 +482,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [second-rebuild-shows-empty-boards](bug-second-rebuild-shows-empty-boards.md) | A second rebuild showed an archive's lost boards as empty |
 | [second-start-without-inodes](bug-second-start-without-inodes.md) | Without free inodes, a node started only once |
 | [stale-crew-stalls-in-short-windows](bug-stale-crew-stalls-in-short-windows.md) | A stale crew that gave relays its boards stalled in interrupted meetings |
-| [stale-tablet-stalls-beside-current-mate](bug-stale-tablet-stalls-beside-current-mate.md) | Open: a stale tablet beside a current crew mate stays stale in interrupted meetings |
+| [stale-tablet-stalls-beside-current-mate](bug-stale-tablet-stalls-beside-current-mate.md) | A stale tablet beside a current crew mate stayed stale in interrupted meetings |
 | [stale-mate-restarts-carried-snapshot](bug-stale-mate-restarts-carried-snapshot.md) | A stale crew mate made a relay's snapshot start again in every window |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
 | [substitute-beats-late-edit](bug-substitute-beats-late-edit.md) | The substitute for a written-off value beat an edit that arrived later |
@@ -532,6 +532,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | Open: after a reissued move, a delete destroys the twin of a task of 0.3.0 |
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
 | [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Open: two stale relays each withhold a part of the boards |
-| [names-of-unknown-age](bug-names-of-unknown-age.md) | Open: a board name without a stamp cannot be ordered |
-| [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | Open: a stale tablet with an open join stalls behind small relays |
+| [names-of-unknown-age](bug-names-of-unknown-age.md) | A board name without a stamp was never corrected |
+| [restored-archive-takes-written-off-name](bug-restored-archive-takes-written-off-name.md) | A restored archive kept the name of a written-off rename |
+| [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | A stale tablet with an open join stalled behind small relays |
 | [upgrade-audit-shows-task-twice](bug-upgrade-audit-shows-task-twice.md) | Open: an archive showed a task twice in an upgrade campaign |
