@@ -536,3 +536,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restored-archive-takes-written-off-name](bug-restored-archive-takes-written-off-name.md) | A restored archive kept the name of a written-off rename |
 | [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | A stale tablet with an open join stalled behind small relays |
 | [upgrade-audit-shows-task-twice](bug-upgrade-audit-shows-task-twice.md) | Open: an archive showed a task twice in an upgrade campaign |
+| [follower-never-takes-over](bug-follower-never-takes-over.md) | A follower did not take over the relay data of a leader that had gone |
+| [follower-delegates-to-unreachable-leader](bug-follower-delegates-to-unreachable-leader.md) | A follower left its relay data to a mate that did not relay for it |
+| [follower-delegates-across-archives](bug-follower-delegates-across-archives.md) | A follower left its relay data to a mate whose archive was cut off |
+| [live-relay-withholds-refill](bug-live-relay-withholds-refill.md) | A live relay did not upload an entry that its archive had lost |
+| [live-relay-drops-excess-joins](bug-live-relay-drops-excess-joins.md) | A relay never learned a join request again that it had had no room for |
+| [live-peer-gets-no-second-copy](bug-live-peer-gets-no-second-copy.md) | A peer in one long live session was never offered a second copy |

@@ -183,14 +183,15 @@ impl Components {
                 hop_count,
                 snapshot_boards,
             }) => {
-                self.gossip.record_join_request(device, version);
-                channel.deliveries.push(Delivery::JoinRequest(JoinRequest {
+                let request = JoinRequest {
                     device,
                     version,
                     boards: boards.set,
                     hop_count,
                     snapshot_boards: snapshot_boards.set,
-                }));
+                };
+                self.gossip.record_join_request(&request, inputs);
+                channel.deliveries.push(Delivery::JoinRequest(request));
             }
             Message::TabletRefillRequest(request) => {
                 let is_known = inputs.state.added.refilling_tablets.contains(&request.archive);
@@ -308,7 +309,7 @@ impl Components {
         }
         let due_news = peer.delayed_news_ms.take_if(|due_ms| !channel.wait_until(*due_ms, inputs.now));
         peer.news_count += u64::from(due_news.is_some());
-        let may_fetch = self.crew.poll_start(inputs, channel);
+        let may_fetch = self.crew.poll_start(inputs, peer, channel);
         // On an uplink the first sets are named as late as possible, when the least differs.
         if !self.opening.has_sets
             && inputs.config.is_dialer

@@ -60,6 +60,14 @@ pub(super) fn receive_inventory(
     });
 }
 
+/// The archived entries that the peer, an archive, has reported as missing.
+pub(super) fn collect_missing_dots(inputs: &Inputs<'_>, peer: &Peer) -> DotSet {
+    let requested = inputs.state.neighborhood.refill_requests.get(&inputs.config.peer);
+    let sets = requested.map(|request| &request.dots).into_iter();
+    sets.chain(peer.inventory.as_ref().map(|inventory| &inventory.archived.set))
+        .fold(DotSet::new(), |missing, dots| missing.union(&dots.difference(&peer.visible)))
+}
+
 /// While the relay budget is nearly full, tells the replica which unarchived entries are stored by a peer that is fewer
 /// meetings from an archive, or beyond it.
 fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: &mut Channel) {

@@ -336,6 +336,28 @@ fn closed_join_requests_do_not_displace_an_open_one() {
 }
 
 #[test]
+fn a_relay_carries_the_requests_of_its_live_peers_once_it_has_room() {
+    let mut fleet = Fleet::new(&["*", "AB"]);
+    dispatch(&mut fleet);
+    let relay = fleet.add_device("A");
+    fleet.run_meeting(relay, ARCHIVE, false);
+    let mut joiners = Vec::new();
+    for name in ('\u{100}'..).take(130).map(String::from) {
+        let creator = fleet.add_device(&name);
+        fleet.run_meeting(creator, ARCHIVE, false);
+        joiners.push((fleet.add_device(&name), name.chars().next().unwrap()));
+    }
+    let mut network = Network::new(fleet, ARCHIVE);
+    (network.relay, network.configure) = (true, |config| SessionConfig { is_live: true, ..config });
+    joiners.iter().for_each(|(joiner, _)| network.connect([*joiner, relay], 2));
+    network.run_for(2_000);
+    network.dial_archive(relay);
+    network.run_until(50_000, |network| {
+        joiners.iter().all(|(joiner, name)| network.fleet.get_count(*joiner, *name) == Some(0))
+    });
+}
+
+#[test]
 fn a_gateway_that_has_met_no_archive_for_the_retention_period_still_serves_its_boards() {
     let (tablet, mate, gateway) = (2, 3, 4);
     let mut fleet = Fleet::new(&["*", "AB", "AB", "AB", ""]);

@@ -18,6 +18,9 @@ const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGT
 /// An archive offers one longer entry to a gateway at most this often.
 const LONG_OFFER_INTERVAL_S: u64 = 3_600;
 
+/// A live session makes a further offer this often.
+const LIVE_OFFER_INTERVAL_S: u64 = 3_600;
+
 /// An entry is offered to a second holder once a relay has met the first this long after the archive last did.
 const REMOTE_HOLDER_INTERVAL_S: u64 = 86_400;
 
@@ -27,6 +30,9 @@ pub struct CopyAssignments {
     unsent: Option<Vec<DotRange>>,
     /// The entries of which it becomes a holder once its `Synced` confirms that it stores them.
     offered: DotSet,
+    /// The further offers of a live session. No message confirms them, so they stay unassigned.
+    live_offers: DotSet,
+    last_offer_s: u64,
 }
 
 impl CopyAssignments {
@@ -38,16 +44,18 @@ impl CopyAssignments {
         peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
-        let Inputs { state, config, .. } = *inputs;
+        let Inputs { state, config, now, .. } = *inputs;
         if !state.is_archive || peer.inventory.is_none() {
             return Ok(());
         }
         let mut is_due = is_idle || self.unsent.is_none();
         let is_told = !config.is_peer_archive && peer.has_feature(features::COPY_ASSIGNMENTS);
+        let holders = &state.added.copy_holders;
+        let select_own = || state.select_own_dots(&state.archived).intersection(&state.whole);
         if self.unsent.is_none() {
-            let holders = &state.added.copy_holders;
+            self.last_offer_s = now.wall_s;
             if is_told && peer.is_relaying() {
-                let own = state.select_own_dots(&state.archived).intersection(&state.whole);
+                let own = select_own();
                 let unassigned = holders.select_unassigned(&own);
                 self.offered = limit_offer(&unassigned, channel.link.is_uplink(), inputs)?;
                 if self.offered.is_empty() && peer.is_gateway {
@@ -61,6 +69,16 @@ impl CopyAssignments {
                 send_copies(&self.offered, channel);
             }
             self.unsent = Some(holders.get_dots(config.peer).ranges().filter(|_| is_told).collect());
+        } else if is_told
+            && config.is_live
+            && peer.is_relaying()
+            && self.last_offer_s.abs_diff(now.wall_s) >= LIVE_OFFER_INTERVAL_S
+        {
+            self.last_offer_s = now.wall_s;
+            let unassigned = holders.select_unassigned(&select_own()).difference(&self.live_offers);
+            let offer = limit_offer(&unassigned, true, inputs)?;
+            self.live_offers.insert_all(&offer);
+            send_copies(&offer, channel);
         }
         let unsent = self.unsent.get_or_insert_default();
         while std::mem::replace(&mut is_due, is_idle) && !unsent.is_empty() {

@@ -9,7 +9,7 @@ use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Message};
 use crate::state::{JoinRequest, State, VERIFICATION_HOP_COUNT};
-use crate::{DeviceId, Stamp};
+use crate::{Delivery, DeviceId, Stamp};
 
 /// That share is this many bytes, and the acknowledged ones over `SHARE_DIVISOR`.
 const MIN_SHARE_BYTES: u64 = 256;
@@ -19,6 +19,8 @@ const SHARE_DIVISOR: u64 = 4;
 pub struct JoinRequestGossip {
     /// The versions of the requests that the peer has sent or been sent.
     versions: BTreeMap<DeviceId, Stamp>,
+    /// The peer's own request. It is sent once, and a full neighborhood refuses or evicts it.
+    peer_request: Option<JoinRequest>,
     sent_bytes: u64,
     /// The value of [`CacheKey::JoinRequestCursor`] at the first call, and its present one.
     initial_cursor: Option<Option<DeviceId>>,
@@ -26,8 +28,25 @@ pub struct JoinRequestGossip {
 }
 
 impl JoinRequestGossip {
-    pub fn record_version(&mut self, device: DeviceId, version: Stamp) {
-        self.versions.insert(device, version);
+    pub fn record_request(&mut self, request: &JoinRequest, inputs: &Inputs<'_>) {
+        self.versions.insert(request.device, request.version);
+        if request.device == inputs.config.peer && inputs.config.is_live {
+            self.peer_request = Some(request.clone());
+        }
+    }
+
+    /// Delivers the peer's own request again if the neighborhood lacks it, and now has room.
+    pub fn restore_peer_request(&self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let neighborhood = &inputs.state.neighborhood;
+        let is_missing = |request: &&JoinRequest| {
+            !request.boards.is_empty() && !neighborhood.requests.contains_key(&request.device)
+        };
+        let Some(request) = self.peer_request.as_ref().filter(is_missing) else { return };
+        let mut stored_request = request.clone();
+        stored_request.count_hop(inputs.now.wall_s);
+        if neighborhood.accepts_request(&stored_request) {
+            channel.deliveries.push(Delivery::JoinRequest(request.clone()));
+        }
     }
 
     /// Whether `send_requests` has work also without a change of the state.
@@ -63,7 +82,7 @@ impl JoinRequestGossip {
             }
             let start_length = channel.output.len();
             channel.send(create_message(request, state));
-            self.record_version(request.device, request.version);
+            self.versions.insert(request.device, request.version);
             if is_foreign {
                 last_device = Some(request.device);
                 self.sent_bytes += (channel.output.len() - start_length) as u64;

@@ -7,9 +7,9 @@ use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message, features};
-use crate::state::State;
+use crate::state::{JoinRequest, State};
 use crate::view::ViewId;
-use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp};
+use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath};
 
 /// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
@@ -24,6 +24,8 @@ const ALL_TABLETS: DeviceId = DeviceId::MAX;
 #[derive(Default)]
 pub struct NeighborGossip {
     checked_view: Option<ViewId>,
+    /// The last view that was searched for the peer's own join request.
+    restored_view: Option<ViewId>,
     /// When the neighborhood had last grown, as of the last look at it.
     neighbors_learned_s: Option<u64>,
     sent_neighbors: Option<[BoardSet; 2]>,
@@ -56,6 +58,13 @@ impl NeighborGossip {
                 inputs.hub.lock_archive_cuts().insert(inputs.hub.id, peer.visible.clone());
             }
             return self.request_completion(inputs, channel);
+        }
+        let is_restored = self
+            .restored_view
+            .replace(ViewId::new(inputs.view))
+            .is_some_and(|view| view.is_same(inputs.view));
+        if !is_restored && !inputs.state.is_archive {
+            self.join_requests.restore_peer_request(inputs, channel);
         }
         if !peer.is_relaying() || peer.inventory.is_none() {
             return;
@@ -99,8 +108,8 @@ impl NeighborGossip {
         }
     }
 
-    pub fn record_join_request(&mut self, device: DeviceId, version: Stamp) {
-        self.join_requests.record_version(device, version);
+    pub fn record_join_request(&mut self, request: &JoinRequest, inputs: &Inputs<'_>) {
+        self.join_requests.record_request(request, inputs);
     }
 
     pub fn record_refill_request(&mut self, archive: DeviceId, time_s: u64) -> bool {

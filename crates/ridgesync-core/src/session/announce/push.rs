@@ -6,6 +6,7 @@ use crate::codec::References;
 use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
+use crate::session::peer_messages::collect_missing_dots;
 use crate::session::wire::{Message, Push};
 use crate::store::StoreError;
 use crate::{DecodeError, Dot, DotSet, Entry, EntryRef, ProtocolPath};
@@ -100,6 +101,12 @@ impl Pushes {
             && !new.difference(&channel.sent_dots).intersection(&state.archived).is_empty()
             && !config.is_peer_archive)
             .then(|| if new.is_subset(&peer.visible) { Urgency::Background } else { Urgency::Relay });
+        if config.is_peer_archive
+            && !new.is_empty()
+            && !new.intersection(&collect_missing_dots(inputs, peer)).is_empty()
+        {
+            urgency = Some(Urgency::Relay);
+        }
         if unknown.count_dots() > MAX_INSPECTED_COUNT {
             return Ok(Some(Urgency::Boards));
         }

@@ -3,9 +3,10 @@
 //! A tablet announces a claim on its local links, and leads once each peer has confirmed it. A confirmation follows
 //! that peer's own claim on the same connection, so of two simultaneous claims each side sees the other's in time.
 
-use crate::session::channel::{Channel, Inputs};
+use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::hub::{Crew, LinkState};
 use crate::session::link::Link;
+use crate::session::peer_messages::collect_missing_dots;
 use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
 use crate::{DeviceId, ProtocolPath, ReplicaConfig};
@@ -27,9 +28,11 @@ pub struct CrewRole {
     /// Since when a follower has known that its leader is served.
     forwarding_start_ms: Option<u64>,
     has_started: bool,
-    /// Whether the session downloaded the crew's relay data at the last poll. A quota can change that.
-    was_relaying: bool,
+    /// Whether the peer is an archive that lacks archived entries, and so does not stand for another archive.
+    is_archive_incomplete: bool,
     pub has_followed: bool,
+    /// In a live session, whether a local peer downloaded the relay data at the last poll.
+    was_delegating: bool,
     /// In a single meeting, the local peer that has downloaded the relay data at any time since its start.
     relay_leader: Option<DeviceId>,
     /// The baseline of a local peer that has been served, and this session's own.
@@ -39,11 +42,18 @@ pub struct CrewRole {
 
 impl CrewRole {
     /// Whether the session may make its first request.
-    pub fn poll_start(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
-        let relay = can_relay_for_crew(inputs);
-        if std::mem::replace(&mut self.was_relaying, relay) != relay {
-            inputs.hub.update_link(|link| link.claim.iter_mut().for_each(|claim| claim.relay = relay));
-        }
+    pub fn poll_start(&mut self, inputs: &Inputs<'_>, peer: &mut Peer, channel: &mut Channel) -> bool {
+        self.is_archive_incomplete = self.phase.is_some()
+            && inputs.config.is_peer_archive
+            && !collect_missing_dots(inputs, peer).is_empty();
+        inputs.hub.update_link(|link| {
+            // A quota can end the relaying of an open session.
+            link.exchanges_relay_data = inputs.is_relaying() && peer.is_relaying();
+            if let Some(claim) = &mut link.claim {
+                (claim.relay, claim.is_peer_archive) =
+                    (can_relay_for_crew(inputs), self.has_complete_archive(inputs));
+            }
+        });
         if !channel.link.is_uplink() || inputs.state.is_archive {
             self.set_phase(None, inputs);
             self.has_started = true;
@@ -54,8 +64,18 @@ impl CrewRole {
         }
         if !inputs.config.is_live {
             self.relay_leader = self.find_relay_leader(inputs, &channel.link);
+        } else if self.is_relay_delegated(inputs, &channel.link) {
+            self.was_delegating = true;
+            channel.wait_until(collect_crew(inputs).departure_ms, inputs.now);
+        } else {
+            // The earlier rounds have left out the requests that the leader was to make.
+            peer.news_count += u64::from(std::mem::take(&mut self.was_delegating));
         }
         self.has_started
+    }
+
+    fn has_complete_archive(&self, inputs: &Inputs<'_>) -> bool {
+        inputs.config.is_peer_archive && !self.is_archive_incomplete
     }
 
     /// Withdraws the claim of a leader whose uplink is silent. Returns when to check again, while it leads.
@@ -105,7 +125,9 @@ impl CrewRole {
                 Some(Phase::Served) => is_relaying || self.relay_leader == Some(member.peer),
                 _ => false,
             };
-            has_download && (self.phase.is_none() || member.peer < state.device)
+            has_download
+                && member.exchanges_relay_data
+                && (self.phase.is_none() || member.peer < state.device)
         };
         collect_crew(inputs).members.into_iter().find(is_leader).map(|member| member.peer)
     }
@@ -162,7 +184,7 @@ impl CrewRole {
             self.phase = phase.map(|phase| (phase, inputs.now.monotonic_ms));
             let claim = phase.map(|phase| Claim {
                 peer: inputs.config.peer,
-                is_peer_archive: inputs.config.is_peer_archive,
+                is_peer_archive: self.has_complete_archive(inputs),
                 phase,
                 relay: can_relay_for_crew(inputs),
                 baseline: self.baseline.clone(),

@@ -52,6 +52,8 @@ pub struct LinkState {
     /// On a local link: the peer's active boards and visible cut,
     pub peer_active: BoardSet,
     pub peer_visible: DotSet,
+    /// whether both sides take relay data, and so each other's join requests,
+    pub exchanges_relay_data: bool,
     /// whether it refuses state transfers,
     pub needs_steps: bool,
     /// the boards of which the peer has been asked for snapshots,

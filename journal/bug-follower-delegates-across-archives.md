@@ -1,0 +1,13 @@
+# A follower left its relay data to a mate whose archive was cut off
+
+**Found by** an independent model tester of the core.
+
+**How it showed.** Two crew mates had live uplinks to two archives that did not reach each other. A join of a board that only the follower's archive had stayed open.
+
+**Cause.** Any two archives counted as one peer.
+
+**Fix.** An archive that reports missing entries stands only for itself in a leader's claim. A follower of 0.4.0 follows that too; a leader of 0.4.0 does not.
+
+**Test.** `regressions/progress/follower_delegates_across_archives.py`.
+
+**Cost.** While an archive lacks entries, a crew that dials two archives downloads from both. Not measured.
