@@ -10,4 +10,4 @@
 
 **Test.** `bad_sector_in_link_counts_blocks_status`.
 
-**Cost.** That day's earlier counts are lost, also for the uplink quota.
+**Cost.** That day's earlier counts are lost, unless it has a [second copy](bug-damage-erases-link-counts.md).

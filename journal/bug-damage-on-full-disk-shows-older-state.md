@@ -8,10 +8,12 @@
 
 A commit in that state can also [fail to follow](bug-commit-order-after-rebuild.md) the tablet's earlier ones.
 
-**Fix.** It grows on a full disk too. If a write then fails although the reserve is released, the node removes those updates first, and appends no more until it writes the file anew.
+**Fix.** It grows on a full disk too. If a write then fails although the reserve is released, the node removes only the updates since the last received data, which the mirror can repeat. From then on only received data causes an update. If one does not fit, each later flush tries it again.
 
-**Cost.** A meeting can end incomplete once more. Updates from before a restart keep their space unless they are obsolete.
+The first fix removed all growth and appended no more. In random runs of writes, meetings and restarts on a full disk, the rebuild then showed an older count in 36 of 79, and now does in 9 of 80. Meetings corrected every count.
 
-**Open.** After that removal, a rebuild still shows the older state. The same bytes cannot hold both the second copy and a user's write.
+**Cost.** A meeting can end incomplete once more. Updates up to the last received data keep their space unless they are obsolete. Those runs accepted 13.4 writes on average before, and 14.5 now.
 
-**Test.** `damage_on_full_disk_shows_older_state`. `damage_after_refused_write_shows_older_state` is an expected failure.
+**Open.** An update also has the tablet's own changes since the last one. If it does not fit, the tablet shows the received data anyway. A rebuild then lacks that, and hides the own transactions that follow it. Refusing the data instead would stop a full tablet's downloads, and was not tried.
+
+**Test.** `damage_on_full_disk_shows_older_state` and `damage_after_refused_write_shows_older_state`. `board_mirror_lacks_space_for_received_data` is an expected failure.

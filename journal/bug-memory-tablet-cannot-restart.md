@@ -6,10 +6,8 @@
 
 **Cause.** A rebuild replaces the first page of the damaged database, also of a missing one, before it can fall back to memory.
 
-**Fix.** Without a database and a write-ahead log, it writes no page and reads no row.
+**Fix.** Without a database and a write-ahead log, it writes no page and reads no row. With a log, it goes on if the page does not fit, and reads the log's pages without SQLite.
 
-**Left.** With a write-ahead log, it still needs that page. 0.4.0 does not start either.
-
-**Test.** `memory_tablet_cannot_restart`. `missing_database_with_log_cannot_start` is an expected failure.
+**Test.** `memory_tablet_cannot_restart` and `missing_database_with_log_cannot_start`.
 
 **Cost.** None.

@@ -8,7 +8,7 @@
 
 **Fix.** An archive builds its store in memory, as a tablet does. It answers reads, acknowledges no upload, and moves to the disk once that has space. A tablet appends the entries that it must keep to its mirror, syncs that, and then deletes the damaged store.
 
-**Cost.** Up to 1 GiB of memory on such an archive, which is SQLite's limit. A larger one still does not start.
+**Cost.** The [memory for that store](bug-large-damaged-archive-cannot-start.md).
 
 **Open.** A tablet without space for a copy of those entries still refuses writes. Freeing the damaged file while it is read is unsafe: its pages are in no order, and a crash would lose the rest.
 

@@ -1,13 +1,15 @@
-# Open: a mostly unreadable mirror is never replaced
+# A mostly unreadable mirror was never replaced
 
 **Found by** an independent model tester of the fixes of recovery.
 
 **How it showed.** The first 16 KiB of a small mirror were unreadable. After later damage to the state, every start failed. 0.4.0 has it too.
 
-**Cause.** By the code, the copy to a new file reads the old one, which fails unless most pages are readable.
+**Cause.** The copy to a new file reads the old one, which fails unless most pages are readable.
 
-**Fix.** None, and no code was tried. Left to try: write it from the database alone.
+**Fix.** If three reads fail with `EIO` while `identity.pem` stays readable, the node writes the mirror anew from the database. A store in memory does not, since it is no durable copy.
 
-**Test.** `unreadable_mirror_is_kept`, an expected failure.
+A start that finds both files damaged at once still fails and changes nothing: it cannot tell that from an outage.
 
-**Cost.** None.
+**Test.** `unreadable_mirror_is_kept`.
+
+**Cost.** The new mirror lacks the device's archived transactions.

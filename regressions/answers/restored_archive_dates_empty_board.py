@@ -1,6 +1,6 @@
 """Expected: an archive that lacks the entries of a board does not show it as empty after a rebuild (O21,
 G12).
-Open: after a restore and then a rebuild, it dates the empty board as current, and serves it to a joiner.
+Without the fix: after a restore and then a rebuild, it dates the empty board as current, and serves it to a joiner.
 """
 
 import signal

@@ -1,5 +1,5 @@
 """Expected: after repaired damage to entries, a rebuild keeps an archive's empty board (S11, S12).
-Open: the loss marker stays, so a join of that board waits until its creator meets the archive.
+Without the fix: the loss marker stays, so a join of that board waits until its creator meets the archive.
 """
 
 import signal

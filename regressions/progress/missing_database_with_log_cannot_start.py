@@ -1,5 +1,5 @@
 """Expected: a killed tablet whose database is missing starts on a full disk (S17, B6).
-Open: if its write-ahead log remains, it needs 4 KiB.
+Without the fix: if its write-ahead log remains, it needs 4 KiB.
 """
 
 import contextlib

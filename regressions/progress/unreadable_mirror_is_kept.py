@@ -1,5 +1,5 @@
 """Expected: a damaged mirror is written again, so that later damage to the database loses nothing (S12).
-Open: a mirror with at least half of its pages on bad sectors is kept, and later damage prevents every
+Without the fix: a mirror with at least half of its pages on bad sectors is kept, and later damage prevents every
 start.
 """
 

@@ -1,5 +1,5 @@
 """Expected: what a device has shown stays shown (G5).
-Open: a write that does not fit takes the space of the updates that the board mirror has gained on a full disk.
+Without the fix: a write that does not fit removes the received data that the board mirror has gained on a full disk.
 """
 
 import contextlib

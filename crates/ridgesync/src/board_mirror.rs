@@ -22,19 +22,22 @@ const MIN_REWRITE_LENGTH: u64 = 1 << 20;
 /// Without space for two files, the file is deleted before it is written anew, if that frees this many bytes.
 const MIN_OBSOLETE_LENGTH: u64 = 256 << 10;
 
-/// The first record of each update that is appended on a full disk. No record of a [`View`] equals it.
+/// The first record of each update without received data that is appended on a full disk. No record of a [`View`] equals it.
 const FULL_DISK_MARKER: &[u8] = b"\xff";
 
 pub(crate) struct BoardMirror {
     path: PathBuf,
+    device: DeviceId,
     /// `None` until the file is known to hold a state of this run.
     content: Option<Content>,
     /// See [`BoardMirror::take_due_rewrite`].
     is_rewrite_due: bool,
     /// The file's length in units of `MIN_OBSOLETE_LENGTH`, and the number of boards, at the last [`BoardMirror::release_space`].
     checked_sizes: Option<(u64, usize)>,
-    /// The offset from which all updates have been appended on a full disk.
+    /// The offset from which all updates have the `FULL_DISK_MARKER`.
     full_disk_offset: Option<u64>,
+    /// Whether such updates have been removed or have not fit, so that only received data causes an update.
+    is_saving_space: bool,
 }
 
 struct Content {
@@ -61,34 +64,51 @@ pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Resu
 }
 
 impl BoardMirror {
-    /// Unless the file ends with `view`, nothing is written until [`BoardMirror::maintain_file`].
-    pub(crate) fn open(data_directory: &Path, view: &View) -> Self {
+    /// If the file does not end with `view`, it is written anew, or on a full disk continued from its last state.
+    pub(crate) fn open(data_directory: &Path, device: DeviceId, view: &View, is_disk_full: bool) -> Self {
         let mut mirror = Self {
             path: data_directory.join(FILE_NAME),
+            device,
             content: None,
             is_rewrite_due: false,
             checked_sizes: None,
             full_disk_offset: None,
+            is_saving_space: false,
         };
         mirror.content = mirror.open_content(view);
+        if !is_disk_full {
+            mirror.maintain_file(view);
+        } else if mirror.content.is_none() {
+            (mirror.content, mirror.is_saving_space) = (mirror.open_earlier_content(view), true);
+        }
         mirror
     }
 
-    /// Appends the update that leads to `view`.
+    /// Appends the update that leads to `view`. If it does not fit, a later update includes it.
     pub(crate) fn append_update(&mut self, view: &View, is_disk_full: bool) {
-        let length = self.content.as_ref().map(|content| content.length);
-        self.full_disk_offset = self.full_disk_offset.or(length).filter(|_| is_disk_full);
+        self.full_disk_offset = self.full_disk_offset.filter(|_| is_disk_full);
         let Some(content) = &mut self.content else { return };
-        match write_update(&content.file, content.length, view, Some(&content.view), is_disk_full) {
+        // A rebuild repeats such an update from the mirror.
+        let is_optional = is_disk_full && !view.has_received_since(&content.view);
+        if is_optional && self.is_saving_space {
+            return;
+        }
+        match write_update(&content.file, content.length, view, Some(&content.view), is_optional) {
             Ok(length) => {
+                self.full_disk_offset =
+                    self.full_disk_offset.or(Some(content.length)).filter(|_| is_optional);
+                self.is_saving_space &= is_disk_full;
                 content.needs_sync = content.needs_sync || view.has_received_since(&content.view);
                 let was_too_long = content.is_too_long();
                 (content.view, content.length) = (view.clone(), length);
                 self.is_rewrite_due |= content.is_too_long() && !was_too_long;
             }
             Err(error) => {
-                let _ = content.file.set_len(content.length);
-                self.record_failure(&error);
+                if content.file.set_len(content.length).is_ok() && is_space_error(&error) {
+                    self.is_saving_space = true;
+                } else {
+                    self.record_failure(&error);
+                }
             }
         }
     }
@@ -137,13 +157,14 @@ impl BoardMirror {
         }
     }
 
-    /// Frees the space of the updates that were appended on a full disk. No more follow until the file is written anew.
-    pub(crate) fn remove_full_disk_updates(&mut self) {
+    /// Frees the space of the updates from `full_disk_offset` on. No more of that kind follow while the disk is full.
+    pub(crate) fn remove_full_disk_updates(&mut self, view: &View) {
         let Some(offset) = self.full_disk_offset.take() else { return };
         self.content = None;
         if let Err(error) = open_private_file(&self.path).and_then(|file| file.set_len(offset)) {
             tracing::warn!(%error, offset, "cannot truncate the board mirror");
         }
+        (self.content, self.is_saving_space) = (self.open_earlier_content(view), true);
     }
 
     fn read_file_length(&self) -> u64 {
@@ -166,6 +187,14 @@ impl BoardMirror {
             split_records(&bytes).find(|(record, _)| View::is_update_end(record))?;
         let file = open_private_file(&self.path).ok()?;
         Some(Content { file, view: view.clone(), length, first_update_length, needs_sync: true })
+    }
+
+    /// The file's content, if it ends with a state whose cuts are within those of `view`.
+    fn open_earlier_content(&mut self, view: &View) -> Option<Content> {
+        let earlier = read_board_mirror(self.path.parent()?, self.device).ok()??;
+        let is_earlier = earlier.visible_cut().is_subset(view.visible_cut())
+            && earlier.archived_cut().is_subset(view.archived_cut());
+        self.open_content(&earlier).filter(|_| is_earlier)
     }
 
     fn rewrite_file(&mut self, view: &View) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The bytes of each link and day, and the daily quota of the uplinks. See `docs/fleet-status.md`.
 //!
-//! Each UTC day is one JSON file in `links/` of the data directory. One that is damaged counts as empty.
+//! Each UTC day is one JSON file in `links/` of the data directory. One that is damaged counts as empty. The latest day, on
+//! which the quota depends, has a second copy.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -8,6 +9,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use parking_lot::{Mutex, MutexGuard};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use utoipa::ToSchema;
@@ -20,6 +22,8 @@ pub const MAX_LINK_DAY_COUNT: u64 = 400;
 
 const DAY_S: u64 = 86_400;
 const DIRECTORY_NAME: &str = "links";
+/// Beside that directory: the index and the links of the day that was saved last.
+const COPY_FILE_NAME: &str = "links-today";
 
 /// The TCP payload bytes of the sessions with one peer on one kind of link, TLS included.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -94,8 +98,7 @@ impl LinkLog {
     /// Whether the uplinks have used up today's quota.
     pub fn is_over_quota(&self, now_s: u64) -> bool {
         self.quota_bytes.is_some_and(|quota_bytes| {
-            let uplinks = self.lock_day(now_s).list_links().into_iter().filter(|link| link.is_uplink);
-            uplinks.map(|link| link.bytes_sent + link.bytes_received).sum::<u64>() >= quota_bytes
+            count_bytes(self.lock_day(now_s).list_links().iter().filter(|link| link.is_uplink)) >= quota_bytes
         })
     }
 
@@ -151,12 +154,20 @@ impl LinkLog {
         Ok(())
     }
 
+    /// Counts only grow, so the copy with more bytes is the later or the undamaged one.
     fn read_day(&self, index: u64) -> io::Result<Vec<LinkUsage>> {
-        let path = self.directory.join(index.to_string());
-        match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
-            Err(_) if self.directory.parent().is_some_and(|parent| has_bad_sector(&path, parent)) => {
-                Ok(Vec::new())
+        let links: Vec<LinkUsage> = self.read_file(&self.directory.join(index.to_string()))?;
+        let (copy_index, copy): (u64, Vec<LinkUsage>) =
+            self.read_file(&self.directory.with_file_name(COPY_FILE_NAME))?;
+        Ok(if copy_index == index && count_bytes(&copy) > count_bytes(&links) { copy } else { links })
+    }
+
+    /// A file that is missing, damaged or on a bad sector gives the default value.
+    fn read_file<T: Default + DeserializeOwned>(&self, path: &Path) -> io::Result<T> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(T::default()),
+            Err(_) if self.directory.parent().is_some_and(|parent| has_bad_sector(path, parent)) => {
+                Ok(T::default())
             }
             content => Ok(serde_json::from_slice(&content?).unwrap_or_default()),
         }
@@ -171,7 +182,11 @@ impl LinkLog {
             let mut indexes: Vec<u64> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
             indexes.sort_unstable();
             let mut expired = indexes.iter().rev().skip(MAX_LINK_DAY_COUNT as usize);
-            expired.try_for_each(|index| fs::remove_file(self.directory.join(index.to_string())))
+            expired.try_for_each(|index| fs::remove_file(self.directory.join(index.to_string())))?;
+            replace_file(
+                &self.directory.with_file_name(COPY_FILE_NAME),
+                &serde_json::to_vec(&(index, links))?,
+            )
         };
         if !links.is_empty()
             && let Err(error) = write_file()
@@ -187,6 +202,10 @@ impl Today {
         self.open.values().for_each(|session| add_usage(&mut links, subtract_start(session)));
         links
     }
+}
+
+fn count_bytes<'a>(links: impl IntoIterator<Item = &'a LinkUsage>) -> u64 {
+    links.into_iter().flat_map(|link| [link.bytes_sent, link.bytes_received]).fold(0, u64::saturating_add)
 }
 
 fn subtract_start(((sent, received), usage): &((u64, u64), LinkUsage)) -> LinkUsage {

@@ -68,6 +68,13 @@ pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
     let content = read_mirror(&store.directory_lock().path).unwrap_or_default();
     let content = store.borrow_mirror().remove_failed_append(content);
     let records = encode_missing_records(&content, &view.find_unarchived_own_dots(), store, view)?;
+    // A store in memory is no durable copy of what the file had.
+    if content.is_empty() && !store.is_in_memory() && store.borrow_mirror().is_unreadable() {
+        match store.replace_mirror(&records) {
+            Ok(()) => return Ok(()),
+            Err(error) => tracing::warn!(%error, "cannot write the unreadable mirror anew"),
+        }
+    }
     store.complete_mirror(&content, &records);
     Ok(())
 }

@@ -299,6 +299,9 @@ impl Components {
     }
 
     pub fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        if self.is_serving_only && self.has_unrecorded_gap(inputs) {
+            return Err(StoreError::Full.into());
+        }
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         channel.share_table(peer, inputs.state);
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
@@ -343,6 +346,15 @@ impl Components {
         Ok(())
     }
 
+    /// Whether this is an archive that would date its boards as current, although the peer reports archived entries beyond them.
+    fn has_unrecorded_gap(&self, inputs: &Inputs<'_>) -> bool {
+        let state = inputs.state;
+        state.is_archive
+            && self.peer.inventory.as_ref().is_some_and(|inventory| {
+                !inventory.archived.difference(&state.archived).is_subset(&state.visible)
+            })
+    }
+
     /// Returns whether a session that only serves has been idle for its timeout.
     fn poll_serving_timeout(&mut self, inputs: &Inputs<'_>) -> bool {
         if !self.serve.is_idle() {
@@ -350,7 +362,12 @@ impl Components {
             return false;
         }
         let is_uplink = self.channel.link.is_uplink() || inputs.config.is_peer_archive;
-        let timeout_ms = if is_uplink { UPLINK_SERVING_IDLE_TIMEOUT_MS } else { SERVING_IDLE_TIMEOUT_MS };
+        // A tablet always waits for an archive's `Synced`, and may have another archive to upload to.
+        let timeout_ms = if is_uplink && !inputs.state.is_archive {
+            UPLINK_SERVING_IDLE_TIMEOUT_MS
+        } else {
+            SERVING_IDLE_TIMEOUT_MS
+        };
         let start_ms = *self.serving_idle_since_ms.get_or_insert(inputs.now.monotonic_ms);
         !self.channel.wait_until(start_ms + timeout_ms, inputs.now)
     }
@@ -391,7 +408,10 @@ impl Components {
             self.announce.send_inventory(false, inputs, channel)?;
         }
         self.gossip.poll_requests(inputs, peer, channel);
-        self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
+        // An assignment that cannot be recorded would be repeated for every peer.
+        if !self.is_serving_only {
+            self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
+        }
         let claim = self.gossip.take_changed_claim(inputs, channel);
         for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
             // A leader needs its followers' cuts, and they need to know what it has got.

@@ -200,6 +200,10 @@ impl State {
             let earlier_slots = earlier.boards.get(&board).cloned().unwrap_or_default();
             let mut changed = Vec::new();
             slots.visit_changed_slots(&earlier_slots, |slot| changed.push(slot.clone()));
+            // A state that is decoded from updates shares no allocation with this one.
+            changed.retain(|slot| {
+                earlier_slots.get_slot_by_key(slot.key()).map(Slot::as_bytes) != Some(slot.as_bytes())
+            });
             let added_count =
                 changed.iter().filter(|slot| earlier_slots.get_slot_by_key(slot.key()).is_none()).count();
             // A snapshot can replace a board by one that lacks some of its slots.

@@ -96,6 +96,8 @@ struct Driver<'a> {
     generation: u64,
     /// Whether the session refuses relay data only because the disk was full when it began.
     is_relay_suspended: bool,
+    /// Whether this is an archive that discards the peer's uploads, because its disk was full. Free space ends the session.
+    is_discarding_uploads: bool,
     /// The permit for the next call, if the session has waited for one.
     permit: Option<Permit>,
     /// Since when it has postponed work without interruption.
@@ -121,6 +123,7 @@ impl<'a> Driver<'a> {
             hub_versions: host.hub_version.subscribe(),
             generation,
             is_relay_suspended: is_disk_full && handle.options.relay,
+            is_discarding_uploads: false,
             permit: None,
             queued_since: None,
             next_update_time: Instant::now(),
@@ -166,6 +169,9 @@ impl<'a> Driver<'a> {
             }
             if self.is_relay_suspended && live && !self.published_states.borrow().is_disk_full {
                 return Ok("the disk has space again, so a new session can download relay data".into());
+            }
+            if self.is_discarding_uploads && !self.published_states.borrow().is_disk_full {
+                return Err(StoreError::Full.to_string());
             }
             let silence_deadline = self.check_silence(outcome.progress)?;
             let next_update_time = self.next_update_time;
@@ -220,8 +226,7 @@ impl<'a> Driver<'a> {
             if is_disk_full.load(Ordering::Relaxed) {
                 return Ok(());
             }
-            let can_serve = !host.writer.publisher.get_state().view.is_archive()
-                && !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
+            let can_serve = !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
             // An upload starts with a cached value, and must go on although the disk is full.
             let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
             let notices = list_notices(&deliveries);
@@ -272,6 +277,7 @@ impl<'a> Driver<'a> {
         drop(upload_permit);
         if is_disk_full.into_inner() {
             engine.serve_only();
+            self.is_discarding_uploads = self.published_states.borrow().view.is_archive();
             outcome.progress.is_complete = false;
         }
         Ok((engine, outcome, has_delivered))

@@ -26,6 +26,9 @@ const PAGE_COUNT_OFFSET: usize = 28;
 /// Starts the URI of a database in memory, which the connections of this process share.
 const MEMORY_URI_PREFIX: &str = "file:/ridgesync-memory-";
 
+/// A database in memory may take half of the available memory, or this many bytes if that is more.
+const MIN_MEMORY_LIMIT: u64 = 1 << 30;
+
 const SCHEMA: &str = "
     CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
     CREATE TABLE commits(number INTEGER PRIMARY KEY, record BLOB);
@@ -65,12 +68,24 @@ pub(super) fn connect_writer(path: &Path, mut file: &File, log_index: LogIndex) 
 }
 
 /// Creates a database in memory. Returns its writer, and the path for [`connect_reader`].
+///
+/// The `memdb` VFS would limit it to 1 GiB. A shared cache locks tables, so readers must not run until the last commit.
 pub(super) fn connect_memory_writer() -> DiskResult<(Connection, PathBuf)> {
-    let path = PathBuf::from(format!("{MEMORY_URI_PREFIX}{:016x}?vfs=memdb", rand::random::<u64>()));
+    let path =
+        PathBuf::from(format!("{MEMORY_URI_PREFIX}{:016x}?mode=memory&cache=shared", rand::random::<u64>()));
     let connection = connect(&path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::File)?;
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
     connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;")?;
+    let max_length = (read_available_memory().unwrap_or(0) / 2).max(MIN_MEMORY_LIMIT);
+    connection.pragma_update(None, "max_page_count", (max_length / PAGE_SIZE).cast_signed())?;
     Ok((connection, path))
+}
+
+/// The bytes that Linux can allocate without swapping.
+fn read_available_memory() -> Option<u64> {
+    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
+    let kibibyte_count: u64 = text.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()?;
+    Some(kibibyte_count << 10)
 }
 
 /// Opens a connection that only copies the write-ahead log to the database.

@@ -17,6 +17,7 @@ use super::bad_sectors::read_intact_pages;
 use super::checksum::{read_checksummed, write_checksummed};
 use super::error::is_space_error;
 use crate::files::{is_file_at, open_private_file, replace_file, sync_parent_directory};
+use crate::identity::has_bad_sector;
 
 pub(crate) const MIRROR_FILE_NAME: &str = "mirror";
 
@@ -188,6 +189,12 @@ impl Mirror {
         self.digest = Some(MirrorDigest::default().extend(content));
         self.pending_records.clear();
         self.append(records);
+    }
+
+    /// Whether bad sectors leave too little of the file for [`read_mirror`].
+    pub(crate) fn is_unreadable(&self) -> bool {
+        self.path.parent().is_some_and(|directory| has_bad_sector(&self.path, directory))
+            && read_intact_content(&self.path).is_err()
     }
 
     /// Takes the disk space for an append of `record_length` bytes. Unlike `fallocate`, a write meets every kind of limit.

@@ -18,7 +18,7 @@ use self::pages::PageReader;
 use super::bad_sectors::truncate_at_bad_sector;
 use super::block::{Block, LOG_END, LOG_START};
 use super::database::{build_first_page, connect_salvager, get_blob};
-use super::error::{DiskError, DiskResult};
+use super::error::{DiskError, DiskResult, is_space_error};
 use super::mirror::find_commit_count;
 use super::recent::CommitRecord;
 use super::run::decode_run;
@@ -47,15 +47,18 @@ impl DamagedStore {
         let _ = truncate_at_bad_sector(&log_path);
         let path = store_directory.join(DATABASE_FILE_NAME);
         let mut file = open_private_file(&path).map_err(DiskError::from)?;
-        // Without a database and a log there is no row to read, and a full disk has no room for the first page.
+        // Without a database and a log there is no row to read.
         let has_content = file.metadata().map_err(DiskError::from)?.len() > 0
             || log_path.try_exists().map_err(DiskError::from)?;
         if has_content
             && let Err(error) = file.write_all(&build_first_page()?)
+            && !is_space_error(&error)
             && !scan_sectors(&file)
         {
             return Err(DiskError::from(error).into());
         }
+        // SQLite would delete the log of a file that a full disk has left empty. `scan_leaves` needs no connection.
+        let is_empty = file.metadata().map_err(DiskError::from)?.len() == 0;
         let mut store = Self {
             connection: None,
             file,
@@ -63,7 +66,7 @@ impl DamagedStore {
             has_bad_sectors: Cell::new(false),
             intact_commit_count: Cell::new(None),
         };
-        if has_content {
+        if !is_empty {
             store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
         }
         Ok(store)

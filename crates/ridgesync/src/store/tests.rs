@@ -475,3 +475,15 @@ proptest! {
         }
     }
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_database_in_memory_can_exceed_one_gibibyte() {
+    let (connection, path) = database::connect_memory_writer().unwrap();
+    database::create_schema(&connection).unwrap();
+    for number in 0..1_040 {
+        connection.execute("INSERT INTO commits VALUES (?1, zeroblob(1 << 20))", [number]).unwrap();
+    }
+    let length = database::get_database_length(&database::connect_reader(&path).unwrap()).unwrap();
+    assert!(length > 1 << 30, "the length is {length}");
+}

@@ -83,7 +83,8 @@ impl EventLoop {
             tracing::warn!("the disk is full; dropping relay data");
         }
         if !self.store().has_reserve() {
-            self.board_mirror.remove_full_disk_updates();
+            let view = self.replica().view();
+            self.board_mirror.remove_full_disk_updates(&view);
         }
         self.store().release_reserve()?;
         self.trim_mirror();
@@ -109,7 +110,10 @@ impl EventLoop {
             self.replica().release_space()?;
             self.flush()?;
         }
-        self.store().release_reserve()
+        self.store().release_reserve()?;
+        let view = self.replica().view();
+        self.board_mirror.append_update(&view, true);
+        Ok(())
     }
 
     /// The writer can go on with a removed database, but no reader and no later start can open it.

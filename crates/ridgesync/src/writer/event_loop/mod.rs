@@ -84,10 +84,8 @@ impl EventLoop {
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         // Whatever the first view shows must have its second copy. `run` handles a failure.
         let _ = complete_mirror(replica.store(), &replica.view());
-        let mut board_mirror = BoardMirror::open(&lock.path, &replica.view());
-        if !replica.store().is_full() {
-            board_mirror.maintain_file(&replica.view());
-        }
+        let board_mirror =
+            BoardMirror::open(&lock.path, config.device, &replica.view(), replica.store().is_full());
         Ok(Self {
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),

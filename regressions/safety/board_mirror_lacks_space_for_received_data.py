@@ -1,0 +1,37 @@
+"""Expected: what a device has shown stays shown (G5).
+Open: a full tablet shows received data whose update does not fit in its board mirror.
+"""
+
+import contextlib
+import os
+import shutil
+
+from support.api import find_active_count
+from support.case import IS_CONTROL, check_condition
+from support.fleet import ApiError, Fleet
+from support.meetings import complete_join, sync_own_boards
+from support.operations import build_draw, build_large_task, build_supply
+from support.volumes import Volume
+
+fleet = Fleet()
+volume = Volume(fleet, "tablet", size_mib=64)
+tablet, mate, filler_path = volume.node, fleet.add_node("mate"), volume.path / "filler"
+board = mate.create_board()
+mate.commit_operations(build_supply(board))
+# These enlarge the reserve, and so the updates that the board mirror later omits.
+for index in range(30):
+    mate.commit_operations(build_large_task(board, f"old-{index}", 200_000))
+complete_join(tablet, mate, board)
+if not IS_CONTROL:
+    volume.fill_space()
+    with contextlib.suppress(ApiError):
+        for index in range(1_000):
+            tablet.commit_operations(build_large_task(board, f"photo-{index}", 50_000))
+    os.truncate(filler_path, filler_path.stat().st_size - (256 << 10))
+mate.commit_operations(build_draw(board, 3))
+sync_own_boards(tablet, mate)
+tablet.commit_operations(build_draw(board, 1))
+tablet.kill()
+shutil.rmtree(tablet.directory + "/store")
+count = find_active_count(tablet.start(), board)
+check_condition(count == 36, f"the tablet showed the count 36, and shows {count} after its rebuild")
