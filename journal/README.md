@@ -475,7 +475,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [heads-before-write-off-skip-edit](bug-heads-before-write-off-skip-edit.md) | A crew mate that had not heard of a write-off sent half of a transaction |
 | [stale-relay-withholds-shared-board](bug-stale-relay-withholds-shared-board.md) | A stale relay served its own outdated copy of a board instead of the later snapshot that it carried |
 | [downloaded-names-lack-stamps](bug-downloaded-names-lack-stamps.md) | A downloaded name lost to an earlier rename |
-| [memory-archive-serves-no-editor](bug-memory-archive-serves-no-editor.md) | Open: an archive that is rebuilt in memory serves no tablet that has an edit |
+| [memory-archive-serves-no-editor](bug-memory-archive-serves-no-editor.md) | An archive without disk space served no tablet that had an edit |
 | [own-writes-reset-lag](bug-own-writes-reset-lag.md) | A tablet that kept writing never noticed that it stayed behind |
 | [rebuilt-archive-dates-tablet](bug-rebuilt-archive-dates-tablet.md) | A rebuilt archive dated a stale tablet as current |
 | [restart-keeps-board-mirror-growth](bug-restart-keeps-board-mirror-growth.md) | After a restart on a full disk, the board mirror kept the reserve's space |
@@ -525,7 +525,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [memory-tablet-cannot-restart](bug-memory-tablet-cannot-restart.md) | A tablet without a database did not start on a full disk |
 | [restored-archive-dates-empty-board](bug-restored-archive-dates-empty-board.md) | A restored and then rebuilt archive dated an empty board as current |
 | [loss-marker-outlives-refill](bug-loss-marker-outlives-refill.md) | After one loss of entries, each rebuild of an archive forgot empty boards |
-| [unreadable-mirror-is-kept](bug-unreadable-mirror-is-kept.md) | Open: a mostly unreadable mirror is never replaced |
+| [unreadable-mirror-is-kept](bug-unreadable-mirror-is-kept.md) | A mostly unreadable mirror was never replaced |
+| [large-damaged-archive-cannot-start](bug-large-damaged-archive-cannot-start.md) | A damaged archive above 1 GiB did not start without room for a second store |
+| [damage-erases-link-counts](bug-damage-erases-link-counts.md) | Damage in `links/` erased the day's counts, so relaying exceeded the uplink quota |
 | [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |
 | [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | Open: a retry stays if the backup predates a fast clock's write |
 | [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | Open: a late concurrent edit keeps an archive from correcting its write-back |
