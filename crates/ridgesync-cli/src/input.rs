@@ -24,7 +24,8 @@ pub fn decode_text(bytes: &[u8], encoding: &'static Encoding, advice: &str) -> R
         let excerpt = shorten_value(line);
         bail!("line {}: {excerpt:?} is not {} text. {advice}", index + 1, encoding.name());
     }
-    Ok(text.into_owned())
+    // A program that reads a byte order mark as text saves the file with two.
+    Ok(text.trim_start_matches('\u{feff}').to_owned())
 }
 
 pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {

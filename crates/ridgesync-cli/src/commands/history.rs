@@ -40,8 +40,8 @@ enum HistoryCommand {
         /// The device's name, or its index as #INDEX
         device: String,
         /// The earliest time: 2026-08-01T14:00 (UTC unless it has an offset), a duration such as 48h, or Unix seconds
-        #[arg(long, value_name = "TIME", value_parser = parse_time)]
-        since: Option<u64>,
+        #[arg(long, value_name = "TIME", value_parser = check_time)]
+        since: Option<String>,
         /// List this many of the earliest transactions [default: 1000]
         #[arg(long, value_name = "COUNT")]
         limit: Option<usize>,
@@ -73,7 +73,8 @@ pub fn print_history(arguments: HistoryArguments, client: &Client, output: Outpu
             (page.previous.map(|cursor| format!("--before {cursor}")), page.is_complete)
         }
         HistoryCommand::Device { device, since, limit, after } => {
-            let query = DeviceChangesQuery { since_s: since.unwrap_or(0), limit, after };
+            let since_s = since.map_or(Ok(0), |text| parse_time(&text, client.get_status()?.now_s))?;
+            let query = DeviceChangesQuery { since_s, limit, after };
             let page = client.read_device_changes(&device, &query)?;
             let directory = load_names(&page.changes)?;
             output.print(&page, || format_changes(&page.changes, &directory))?;
@@ -143,13 +144,16 @@ pub fn describe_operation(operation: &Operation, directory: &Directory) -> Strin
     format!("{verb} {}", arguments.join(", ")).trim_end().to_owned()
 }
 
-/// Returns Unix seconds.
-fn parse_time(text: &str) -> Result<u64> {
+/// Checks the syntax of `text` before the node's time is known.
+fn check_time(text: &str) -> Result<String> {
+    parse_time(text, 0).map(|_| text.to_owned())
+}
+
+/// Returns Unix seconds. A duration is subtracted from `now_s`, the node's time.
+fn parse_time(text: &str, now_s: u64) -> Result<u64> {
+    let now = jiff::Timestamp::from_second(now_s.try_into()?)?.to_zoned_datetime(jiff::tz::TimeZone::UTC);
     let parse_timestamp = || {
-        let subtract_span = || {
-            let now = jiff::Timestamp::now().to_zoned_datetime(jiff::tz::TimeZone::UTC);
-            now.checked_sub(text.parse::<jiff::Span>()?.abs())
-        };
+        let subtract_span = || now.checked_sub(text.parse::<jiff::Span>()?.abs());
         let parse_utc = || text.parse::<jiff::civil::DateTime>()?.to_zoned_datetime(jiff::tz::TimeZone::UTC);
         text.parse::<jiff::Timestamp>()
             .or_else(|_| parse_utc().or_else(|_| subtract_span()).map(|time| time.timestamp()))
@@ -168,9 +172,9 @@ mod tests {
     #[test]
     fn times_are_utc_unless_they_have_an_offset() {
         for text in ["86400", "19700102", "1970-01-02", "1970-01-02T00:00", "1970-01-02T02:00+02:00"] {
-            assert_eq!(parse_time(text).unwrap(), 86_400, "{text}");
+            assert_eq!(parse_time(text, 500_000).unwrap(), 86_400, "{text}");
         }
-        assert!(parse_time("2d").unwrap() < parse_time("24h").unwrap());
-        assert!(parse_time("yesterday").is_err());
+        assert_eq!(["2d", "24h", "9d"].map(|text| parse_time(text, 500_000).unwrap()), [327_200, 413_600, 0]);
+        assert!(parse_time("yesterday", 500_000).is_err());
     }
 }

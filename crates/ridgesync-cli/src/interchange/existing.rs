@@ -1,5 +1,6 @@
 //! Finds the rows of a file whose items the device already has, which an import must leave alone.
 
+use std::borrow::Cow;
 use std::collections::{HashMap, HashSet};
 use std::sync::Mutex;
 
@@ -12,6 +13,7 @@ use ridgesync::http::types::{BoardContent, ReadRequest};
 use ridgesync::text::fold_name;
 
 use super::import_file::{FileBoard, FileItem};
+use super::suffixed_ids::{find_stem, shorten_id};
 use crate::output::create_progress_bar;
 
 /// Boards per request.
@@ -66,6 +68,8 @@ struct Index<'a> {
     by_board: HashMap<(BoardId, String), Vec<&'a FileItem>>,
     /// Unless `allow_repeated_ids`, the tasks, each of which may have moved to any board.
     tasks: HashMap<String, Vec<Target<'a>>>,
+    /// The ids that [`shorten_id`] changes, by its result.
+    long_ids: HashMap<String, &'a str>,
     allow_repeated_ids: bool,
 }
 
@@ -109,6 +113,9 @@ impl<'a> Index<'a> {
                 stem.into_iter().chain([&*item.id]).map(move |id| (fold_name(id), item))
             });
             for (key, item) in keyed_items {
+                if let Cow::Owned(short_id) = shorten_id(&item.id) {
+                    index.long_ids.insert(short_id, &item.id);
+                }
                 if item.is_task && !allow_repeated_ids {
                     index.tasks.entry(key.clone()).or_default().push((target, item));
                 }
@@ -126,7 +133,7 @@ impl<'a> Index<'a> {
         for (id, shown) in content.items {
             let (is_task, fields, counters) = (shown.counters.is_empty(), shown.fields, shown.counters);
             matches.extend(self.match_item(board, &id, is_task, |item| {
-                let shown = Operation::Create { board, item: id.clone(), fields, counters };
+                let shown = Operation::Create { board, item: shorten_id(&id).into_owned(), fields, counters };
                 if shown == item.to_operation(board) { Match::Equal } else { Match::OtherValues }
             }));
         }
@@ -151,6 +158,8 @@ impl<'a> Index<'a> {
         is_task: bool,
         compare_item: impl FnOnce(&FileItem) -> Match,
     ) -> Vec<(usize, Match)> {
+        let has_own_row = || self.by_board.contains_key(&(board, fold_name(id)));
+        let id = self.long_ids.get(id).copied().filter(|_| !has_own_row()).unwrap_or(id);
         let key = (board, fold_name(id));
         let rows = self.by_board.get(&key).map_or(&[][..], Vec::as_slice);
         let has_same_stem = |row: &FileItem| *row.id == *id || find_stem(&row.id) == Some(id);
@@ -172,10 +181,4 @@ impl<'a> Index<'a> {
         }
         matches
     }
-}
-
-/// `id` without its `~` and 8 hexadecimal digits. They are a suffix only if the board also has an item with that stem.
-fn find_stem(id: &str) -> Option<&str> {
-    let is_suffix = |digits: &str| digits.len() == 8 && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
-    id.rsplit_once('~').filter(|(_, digits)| is_suffix(digits)).map(|(stem, _)| stem)
 }

@@ -82,6 +82,7 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
         skip_left_boards(&mut file.boards, &targets, &directory, client).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
+    warn_about_other_names(&mut file, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
     if missing_count > 0 {
         let transactions = format_count(missing_count, "transaction");
@@ -95,7 +96,14 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     })?;
     for board in &mut file.boards {
         board.items.retain(|item| {
-            let Some(found) = matches.get(&item.line) else { return true };
+            let Some(found) = matches.get(&item.line) else {
+                if item.id.len() > limits::MAX_ID_LENGTH {
+                    let warning =
+                        "the suffix takes this id above the length limit, so a hash replaces its end";
+                    file.warnings.add(warning, item.line, &item.id);
+                }
+                return true;
+            };
             if let Some(warning) = found.get_warning() {
                 file.warnings.add(warning, item.line, &item.id);
             }
@@ -208,6 +216,23 @@ fn warn_about_similar_boards(file: &mut ImportFile, targets: &[Option<BoardId>],
                 board.line,
                 &name,
             );
+        }
+    }
+}
+
+/// Warns about each board whose `board_id` is that of a board with another name. The file does not show whether
+/// the board was renamed after the export, or the row was edited.
+fn warn_about_other_names(file: &mut ImportFile, directory: &Directory) {
+    for FileBoard { name, id, line, .. } in &file.boards {
+        let current_name = id.and_then(|id| directory.get_board(id)?.name.as_ref());
+        let Some((name, current_name)) = name.as_ref().zip(current_name) else { continue };
+        let is_other_spelling = || id.is_some_and(|id| directory.find_boards(name).contains(&id));
+        if name != current_name && !is_other_spelling() {
+            let warning = format!(
+                "the row's board_id selects the board {:?}. To select a board by this name, clear the board_id",
+                shorten_value(current_name)
+            );
+            file.warnings.add(&warning, *line, name);
         }
     }
 }

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::csv::{CsvOptions, read_csv};
 use super::jsonl::read_jsonl;
+use super::suffixed_ids::shorten_id;
 use super::{Format, Row, RowSink};
 use crate::output::shorten_value;
 
@@ -88,7 +89,7 @@ impl ImportFile {
         for board in &self.boards {
             let mut item_lines = HashMap::with_capacity(board.items.len());
             for FileItem { line, id, is_task, .. } in &board.items {
-                if let Some(other_line) = item_lines.insert(id, line) {
+                if let Some(other_line) = item_lines.insert(shorten_id(id), line) {
                     bail!("line {line}: item {id:?} is also on line {other_line}. Give each item its own id");
                 }
                 if *is_task && !allow_repeated_ids && !task_ids.insert(id) {
@@ -131,6 +132,7 @@ impl RowSink for ImportFile {
                 let is_oversized = oversized_id.is_some() && values.is_oversized();
                 let Item { fields, counters, .. } = values;
                 let value_count = fields.len() + counters.len();
+                let item = shorten_id(&item).into_owned();
                 let create = Operation::Create { board: BoardId::default(), item, fields, counters };
                 let slices = SizeLimits::new(is_oversized)
                     .build_slices(&self.validation_boards, &[create], Stamp(1))
@@ -193,7 +195,7 @@ impl FileItem {
     /// The operation that creates this item on `board`.
     pub fn to_operation(&self, board: BoardId) -> Operation {
         let (fields, counters) = serde_json::from_slice(&self.json).expect("add_row wrote this JSON");
-        Operation::Create { board, item: self.id.to_string(), fields, counters }
+        Operation::Create { board, item: shorten_id(&self.id).into_owned(), fields, counters }
     }
 }
 

@@ -8,6 +8,7 @@ pub mod import;
 mod import_file;
 mod jsonl;
 mod request_ids;
+mod suffixed_ids;
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -189,6 +189,127 @@ fn items_named_like_totals_are_imported() {
     assert_eq!(ids, ["Total", "hose", "sum", "total-station"]);
 }
 
+/// Imports `content` on a new device, and returns each item as `BOARD/ID`, and the warnings.
+fn import_ids(content: &str) -> (String, String) {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let summary = device.run_json(&["import", device.write_file("file.csv", content), "--board", "D"]);
+    let format_id = |row: &Value| format!("{}/{}", row["board"], row["item"]).replace('"', "");
+    (Vec::from_iter(device.export_rows().iter().map(format_id)).join(" "), summary["warnings"].to_string())
+}
+
+/// Each case is a file and the expected ids. Every file must give `expected_warning`.
+#[track_caller]
+fn assert_imports(cases: &[(&str, &str)], expected_warning: &str) {
+    for (content, expected_ids) in cases {
+        let (ids, warnings) = import_ids(content);
+        assert_eq!(ids, *expected_ids, "{content:?}");
+        assert!(warnings.contains(expected_warning), "{content:?} gives the warnings {warnings}");
+    }
+}
+
+#[test]
+fn totals_with_row_counts_and_amounts_are_ignored() {
+    let cases = [
+        ("board,item,count\nA,a,40\nA,b,2\nTotal,2,42\n", "A/a A/b"),
+        ("board,item,count\nA,a,4\nA Total,1,4\nB,b,2\nB,c,1\nB Total,2,3\nGrand Total,3,7\n", "A/a B/b B/c"),
+        ("board,item,title\nA,a,x\nA,b,y\nTotal,2,\n", "A/a A/b"),
+        ("title,item,count\nHose,a,40\nPump,b,2\nTotal,2,42\n", "D/a D/b"),
+        ("item,u,v,w,x,y\na,,,,,\nTotal,\"$1,200.00\",100%,27:30:00,($5), $ - \n", "D/a"),
+        ("item;u;v;w\na;;;\nSumme;1\u{a0}200,50\u{a0}€;CHF 1'200;12 ha\n", "D/a"),
+    ];
+    assert_imports(&cases, "a row of totals is ignored");
+}
+
+#[test]
+fn ambiguous_totals_are_imported_with_a_warning() {
+    let cases = [
+        ("board,item,count\nA,a,40\nB,a,2\nTotal,a,42\n", "A/a B/a Total/a"),
+        ("item,title,cost\na,Dozer,$5\nTotal,Crew 7,$5\n", "D/Total D/a"),
+        ("item,cost\na,$5\ntotal-station,$9\n", "D/a D/total-station"),
+        ("item,loss,acres\n0,None,1\n1,None,1\n2,Total,5\n", "D/0 D/1 D/2"),
+        ("item,title,count\n1,Hose,40\n2,Pump,2\n3,Total,42\n", "D/1 D/2 D/3"),
+        ("board,item\nA,1\nTotal,1\nTotal,2\n", "A/1 Total/1 Total/2"),
+    ];
+    assert_imports(&cases, "looks like a row of totals");
+}
+
+#[test]
+fn a_preamble_is_ignored_with_a_warning() {
+    let cases = [
+        ("Sorted by,Item\nItem,Title\na,x\n", "D/a"),
+        ("Report,Stock,\nKey:,Item,\nYear,2027,\n,,\nItem,Title,Count\na,x,1\n", "D/a"),
+        ("Grouped by,Item\nSorted by,Item\nTitle;Item\nx;a\n", "D/a"),
+        ("Sortiert nach;Item\n\nItem;Count\na;1\n", "D/a"),
+        ("sep=;\nb;2\nitem;count\na;1\n", "D/a"),
+    ];
+    assert_imports(&cases, "lines above the header are ignored");
+}
+
+#[test]
+fn an_ambiguous_header_is_named_and_drops_no_row() {
+    let cases = [
+        ("title,item\nItem,Board\n", "D/Board"),
+        ("title,item\nItem,a\nHose,b\n", "D/a D/b"),
+        ("name,item,type,unit\nHose,a,Item,Count\n", "D/a"),
+    ];
+    assert_imports(&cases, "If the header is line 2");
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let file = device.write_file("file.csv", "title,item\nHose,a\n\nitem,title,count\nb,Pump,2\n");
+    assert_contains(&device.run_failing(&["import", file, "--board", "D"]), &["If the header is line 4"]);
+}
+
+#[test]
+fn unambiguous_files_give_no_warning() {
+    let cases = [
+        ("\u{feff}\u{feff}board,item\nA,a\n\u{feff}\u{feff}board,item\nA,b\n", "A/a A/b"),
+        ("sep=,\n\u{feff}\"board\",item\nA,a\n", "A/a"),
+        ("sep=;\n;\ntitle;item\nx;a\ntitle;item\ny;b\n", "D/a D/b"),
+        ("item,type\na,Item\n", "D/a"),
+        ("item,x,y:number\n'1E+17,'1e+17,1e+17\n", "D/1E+17"),
+    ];
+    assert_imports(&cases, "[]");
+}
+
+#[test]
+fn every_notation_of_a_rounded_id_is_reported() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    for cell in ["1E+17", "1.23457e+17"] {
+        let file = device.write_file("file.csv", format!("board,item\nA,{cell}\n"));
+        assert_contains(&device.run_failing(&["import", file]), &[cell, "rounded"]);
+        assert_contains(&import_column(&device, &[cell], &[]).1, &[cell, "rounded"]);
+        assert_contains(&import_column(&device, &[cell, "0412"], &[]).1, &[cell, "rounded"]);
+    }
+}
+
+#[test]
+fn a_board_id_overrides_another_name_with_a_warning() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.run(&["board", "create", "North"]);
+    let export = device.run(&["export"]);
+    device.run(&["board", "create", "South"]);
+    for (name, has_warning) in [("NORTH", false), ("South", true), ("West", true)] {
+        let content = format!("{}{name}-1\n", export.trim_end().replace("North", name));
+        let output = device.run(&["import", device.write_file("file.csv", content)]);
+        assert_eq!(output.contains("board_id selects the board \"North\""), has_warning, "{output}");
+    }
+}
+
+#[test]
+fn ids_that_a_suffix_takes_above_the_limit_are_imported_once() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let prefix = "é".repeat(127);
+    let rows = ["aa", "aa~0123abcd", "ab", "ab~0123abcd"].map(|end| format!("A,{prefix}{end},{end}\n"));
+    let file = device.write_file("file.csv", format!("board,item,title\n{}", rows.concat()));
+    assert_contains(&device.run(&["import", file]), &["Imported 4 items", "a hash replaces its end"]);
+    let summary = device.run_json(&["import", file]);
+    assert_eq!((&summary["existing_item_count"], &summary["warnings"]), (&json!(4), &json!([])));
+}
+
 #[test]
 fn huge_input_gives_a_short_error() {
     let fleet = Fleet::new();

@@ -9,7 +9,7 @@ use super::decimal_marks::{DECIMAL_MARKS, MarkChoice, MarkEvidence};
 use super::header::ColumnType;
 use super::number::{
     DecimalMark, Spelling, classify_spelling, convert_whole_float, is_identifier, is_rounded_identifier,
-    normalize_number, parse_number,
+    may_be_rounded_identifier, normalize_number, parse_number,
 };
 use crate::output::shorten_value;
 
@@ -164,7 +164,15 @@ impl Column {
             (ColumnType::Boolean, None) => bail!(describe_cell("a boolean. Write true or false")),
             (_, None) => (Value::Text(text.to_owned()), Some("is not of its type and is stored as text")),
         };
-        if let Some(warning) = warning {
+        if self.declared_type == ColumnType::Inferred
+            && matches!(cell, Cell::Plain(_))
+            && may_be_rounded_identifier(text)
+        {
+            warn(
+                "may be a long id that a program has rounded. Enter the digits again as text, or add `:number` or \
+                 `:text` to the column's name",
+            );
+        } else if let Some(warning) = warning {
             warn(warning);
         }
         Ok(Some(value))

@@ -164,15 +164,33 @@ pub fn is_identifier(text: &str) -> bool {
     }
 }
 
+/// Whether `text` may be a long id that a program has rounded, such as `1E+17` or `1.23457e+17`.
+pub fn may_be_rounded_identifier(text: &str) -> bool {
+    // Spreadsheets switch to this notation at 12 digits.
+    text.split_once("E+").or_else(|| text.split_once("e+")).is_some_and(|(mantissa, exponent)| {
+        let is_mantissa = match mantissa.split_once(['.', ',']) {
+            Some((integer, fraction)) => is_digits(integer) && is_digits(fraction),
+            None => mantissa.len() == 1 && is_digits(mantissa),
+        };
+        is_mantissa && exponent.parse().is_ok_and(|exponent: u32| exponent >= 11)
+    })
+}
+
 /// Whether `text` looks like a long id that a spreadsheet has rounded, such as `1.23457E+17`.
 pub fn is_rounded_identifier(text: &str) -> bool {
-    // Spreadsheets switch to this notation at 12 digits.
-    text.split_once("E+").is_some_and(|(mantissa, exponent)| {
-        mantissa
-            .split_once(['.', ','])
-            .is_some_and(|(integer, fraction)| is_digits(integer) && is_digits(fraction))
-            && exponent.parse().is_ok_and(|exponent: u32| exponent >= 11)
-    })
+    may_be_rounded_identifier(text) && text.contains('E') && text.contains(['.', ','])
+}
+
+/// Whether `text` is a number or a duration, with or without a currency or a unit: `($1,200)`, `CHF 5`, `3:30 h`.
+pub fn is_amount(text: &str) -> bool {
+    let text = fold_width(text);
+    let is_digit = |character: char| character.is_ascii_digit();
+    let Some((start, last)) = text.find(is_digit).zip(text.rfind(is_digit)) else { return false };
+    let (prefix, number, unit) = (text[..start].trim(), &text[start..=last], &text[last + 1..]);
+    let is_currency_code = prefix.len() == 3 && prefix.bytes().all(|byte| byte.is_ascii_uppercase());
+    (is_currency_code || prefix.ends_with('$') || !prefix.contains(char::is_alphabetic))
+        && (is_number(number) || number.split(':').all(is_digits))
+        && unit.split_whitespace().count() <= 1
 }
 
 /// Replaces full-width digits and signs with their ASCII forms.

@@ -1,6 +1,6 @@
 //! Reads rows from CSV in two passes: the first infers each column's type, the second converts the cells.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -11,9 +11,9 @@ use super::cell::parse_cell;
 use super::column::Column;
 use super::date::DateOrder;
 use super::header::{ColumnType, parse_header};
-use super::number::{DecimalMark, is_rounded_identifier};
+use super::number::{DecimalMark, is_number, may_be_rounded_identifier};
 use super::records::{Record, Records, TooManyCells, split_line};
-use super::totals::Totals;
+use super::totals::{RowKind, Totals};
 use crate::fields::DEFAULT_COUNTER;
 use crate::interchange::{Row, RowSink};
 use crate::output::shorten_value;
@@ -23,6 +23,9 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 const MAX_HEADER_LINE: usize = 50;
 /// A longer header cell is not tried as the name of the item column.
 const MAX_ITEM_HEADER_LENGTH: usize = 1024;
+/// The keys of a report's settings whose value is a column name, as [`parse_header`] returns them.
+const SETTING_KEYS: [&str; 7] =
+    ["sort_by", "sorted_by", "order_by", "group_by", "grouped_by", "filter_by", "filtered_by"];
 
 /// How to read a CSV file.
 #[derive(clap::Args)]
@@ -65,20 +68,45 @@ pub fn read_csv(
     sink: &mut impl RowSink,
     progress: &ProgressBar,
 ) -> Result<Vec<(String, &'static str)>> {
-    let mut table = find_table(text, options)?;
-    let first_record = Records::new(text, 1, table.separator).next();
-    let first_line = split_line(text.trim_start()).0;
-    // Some programs declare the separator in a line `sep=;`, which the header shows too.
-    if !first_record.is_some_and(|record| record.is_ok_and(|record| record.line == table.header.line))
-        && !first_line.starts_with("sep=")
-    {
-        sink.warn("lines above the header are ignored", 1, first_line);
+    let (table, other_header) = find_table(text, options)?;
+    warn_about_preamble(text, &table, sink);
+    let Some(other_header) = other_header else { return read_table(table, text, options, sink, progress) };
+    let message = format!(
+        "line {} is read as the header. If the header is line {}, delete the lines above it",
+        table.header.line, other_header.line
+    );
+    sink.warn(&message, other_header.line, &table.format_record(&other_header));
+    read_table(table, text, options, sink, progress).context(message)
+}
+
+/// Warns about the first line above the header that has text.
+fn warn_about_preamble(text: &str, table: &Table, sink: &mut impl RowSink) {
+    let is_blank =
+        |character: char| character.is_whitespace() || ['"', table.separator.into()].contains(&character);
+    let mut rest = text;
+    for line in 1..table.header.line {
+        let line_text;
+        (line_text, rest) = split_line(rest);
+        let content = line_text.trim_matches(is_blank);
+        // Some programs declare the separator in a line `sep=;`, which the header shows too.
+        if !content.is_empty() && !content.starts_with("sep=") {
+            return sink.warn("lines above the header are ignored", line, line_text.trim_start());
+        }
     }
+}
+
+fn read_table(
+    mut table: Table,
+    text: &str,
+    options: &CsvOptions,
+    sink: &mut impl RowSink,
+    progress: &ProgressBar,
+) -> Result<Vec<(String, &'static str)>> {
     check_columns(&table.columns, options).with_context(|| format!("line {}", table.header.line))?;
 
     // An export does not escape the id `Item`, so such a row of one is an item.
     let are_names_equal = if options.may_be_export { str::eq } else { str::eq_ignore_ascii_case };
-    let (mut min_cell_count, mut totals, mut total_lines) = (usize::MAX, Totals::default(), HashSet::new());
+    let (mut min_cell_count, mut totals, mut row_kinds) = (usize::MAX, Totals::default(), HashMap::new());
     for record in table.records.clone() {
         let record = record?;
         if table.is_repeated_header(&record) {
@@ -92,9 +120,11 @@ pub fn read_csv(
             table.format_record(&record),
             table.header.line,
         );
-        if totals.observe_record(&record, &table.columns) {
-            total_lines.insert(record.line);
-        } else {
+        let kind = totals.observe_record(&record, &table.columns);
+        if kind != RowKind::Item {
+            row_kinds.insert(record.line, kind);
+        }
+        if kind != RowKind::Total {
             min_cell_count = min_cell_count.min(record.cells.len());
             for (column, cell) in table.columns.iter_mut().zip(&record.cells) {
                 if !matches!(column.declared_type, ColumnType::Board | ColumnType::Item | ColumnType::Text) {
@@ -112,10 +142,15 @@ pub fn read_csv(
 
     let mut records = table.records.clone();
     while let Some(record) = records.next().transpose()? {
-        if total_lines.contains(&record.line) {
+        let kind = row_kinds.get(&record.line);
+        if kind == Some(&RowKind::Total) {
             let message = "a row of totals is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
         } else if !table.is_repeated_header(&record) {
+            if kind == Some(&RowKind::Ambiguous) {
+                let message = "this row looks like a row of totals, and is imported as an item";
+                sink.warn(message, record.line, &table.format_record(&record));
+            }
             if table.is_other_header(&record, str::eq_ignore_ascii_case) {
                 sink.warn(
                     "this row looks like a header, and is imported as an item",
@@ -138,11 +173,14 @@ pub fn read_csv(
     Ok(table.columns.into_iter().filter_map(describe_column).collect())
 }
 
-/// Finds the first line that has an item column under one of the separators.
-fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
+/// Finds the first line that has an item column under one of the separators, and is no title or setting.
+/// Also returns a later line that may be the header instead.
+fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<(Table<'a>, Option<Record<'a>>)> {
     let mut rest = text;
-    let (mut single_column_table, mut limit_error) = (None, None);
+    let (mut candidate, mut limit_error) = (None::<Table>, None);
     for line in 1..=MAX_HEADER_LINE {
+        // A line that is prepended to a file leaves the byte order mark before the header.
+        rest = rest.trim_start_matches('\u{feff}');
         for separator in SEPARATORS {
             let mut records = Records::new(rest, line, separator);
             let header = match records.read_record() {
@@ -162,16 +200,21 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
                 let named_length =
                     columns.iter().rposition(|column| column.name.is_some()).map_or(0, |index| index + 1);
                 let table = Table { header, separator, columns, named_length, records };
-                // A title can be the word "Item", so a header with more names takes precedence.
-                if table.columns.iter().filter(|column| column.name.is_some()).count() > 1 {
-                    return Ok(table);
+                match candidate.take() {
+                    Some(first) if !first.is_preamble_of(&table) => {
+                        if first.may_be_preamble_of(&table) {
+                            return Ok((first, Some(table.header)));
+                        }
+                        candidate = Some(first);
+                    }
+                    _ if table.count_names() > 1 && !table.starts_with_field() => return Ok((table, None)),
+                    _ => candidate = Some(table),
                 }
-                single_column_table.get_or_insert(table);
             }
         }
         rest = split_line(rest).1;
     }
-    single_column_table.with_context(|| {
+    candidate.map(|table| (table, None)).with_context(|| {
         format!(
             "{}no header with a column named {:?} is in the first {MAX_HEADER_LINE} lines; the file starts with {:?}. \
              Give each row an id in such a column, or name the column of ids with --item-column",
@@ -237,12 +280,54 @@ fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
 /// The trimmed cells of `record`. A byte order mark before the first has kept its quotes from being removed.
 fn list_header_cells<'a>(record: &'a Record) -> impl Iterator<Item = &'a str> {
     record.cells.iter().enumerate().map(|(index, cell)| match cell.strip_prefix('\u{feff}') {
-        Some(name) if index == 0 => name.trim_matches('"').trim(),
+        Some(name) if index == 0 => name.trim_matches(['\u{feff}', '"']).trim(),
         _ => cell.trim(),
     })
 }
 
 impl Table<'_> {
+    fn list_named_columns(&self) -> impl Iterator<Item = &Column> {
+        self.columns.iter().filter(|column| column.name.is_some())
+    }
+
+    fn count_names(&self) -> usize {
+        self.list_named_columns().count()
+    }
+
+    /// Whether the header's first name has no role or type, as the key in `Sorted by,Item` has none.
+    fn starts_with_field(&self) -> bool {
+        self.list_named_columns().next().is_some_and(|column| column.declared_type == ColumnType::Inferred)
+    }
+
+    /// Whether the header of `later` is on a later line, differs from this one, and has several names and no number.
+    fn may_be_preamble_of(&self, later: &Table) -> bool {
+        later.header.line > self.header.line
+            && later.count_names() > 1
+            && !self.is_repeated_header(&later.header)
+            && !list_header_cells(&later.header).any(is_number)
+    }
+
+    /// Whether this header is a title or a setting above the header of `later`.
+    fn is_preamble_of(&self, later: &Table) -> bool {
+        let names = Vec::from_iter(self.columns.iter().filter_map(|column| column.name.as_deref()));
+        let [key, _] = names[..] else {
+            // A title can be the word "Item", so a header with more names takes precedence.
+            return names.len() == 1 && later.count_names() > 1;
+        };
+        if key.ends_with(':') || SETTING_KEYS.contains(&key) {
+            return later.header.line > self.header.line && !self.is_repeated_header(&later.header);
+        }
+        // Any other key may be a field's name, so a record between the two lines may be an item.
+        let next_record = self.records.clone().next().and_then(Result::ok);
+        let role_count =
+            later.list_named_columns().filter(|column| column.declared_type != ColumnType::Inferred).count();
+        self.may_be_preamble_of(later)
+            && self.separator == later.separator
+            && next_record.is_some_and(|record| record.line == later.header.line)
+            && later.records.clone().next().is_some()
+            && (role_count > 1 || later.count_names() > names.len())
+    }
+
     /// Concatenated files repeat the header, with its byte order mark.
     fn is_repeated_header(&self, record: &Record) -> bool {
         list_header_cells(record).eq(list_header_cells(&self.header))
@@ -295,7 +380,7 @@ impl Table<'_> {
     fn convert_record(&self, record: &Record, sink: &mut impl RowSink) -> Result<Row> {
         let mut row = Row::default();
         for (index, cell) in record.cells.iter().enumerate() {
-            let is_plain_rounded_id = is_rounded_identifier(cell.trim());
+            let is_plain_rounded_id = may_be_rounded_identifier(cell.trim());
             let cell = parse_cell(cell);
             let Some(text) = cell.text() else { continue };
             let column = self.columns.get(index);
