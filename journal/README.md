@@ -348,6 +348,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [import-refuses-name-of-active-board](bug-import-refuses-name-of-active-board.md) | An import refused the name of an active board that an unstored board also has |
 | [import-skips-deleted-moved-task](bug-import-skips-deleted-moved-task.md) | An import did not restore a deleted task that had moved |
 | [import-takes-id-of-existing-item](bug-import-takes-id-of-existing-item.md) | An imported row took the id of a task that had been moved to its board |
+| [import-creates-row-of-totals](bug-import-creates-row-of-totals.md) | An import created items from rows of totals |
+| [import-takes-preamble-as-header](bug-import-takes-preamble-as-header.md) | An import took the line `Sorted by,Item` for the header |
+| [import-ignores-board-name-beside-id](bug-import-ignores-board-name-beside-id.md) | An import ignored a board name that differed from that of the row's `board_id` |
+| [since-ignores-clock-offset](bug-since-ignores-clock-offset.md) | `history device --since 1h` ignored the node's clock offset |
+| [export-of-long-suffixed-id](bug-export-of-long-suffixed-id.md) | An export was refused if a suffix took an id above 256 bytes |
+| [import-accepts-other-rounded-notations](bug-import-accepts-other-rounded-notations.md) | An import accepted the rounded ids `1E+17` and `1.23457e+17` |
+| [import-drops-lines-below-separator](bug-import-drops-lines-below-separator.md) | An import dropped the lines between `sep=;` and the header without a warning |
+| [import-misreads-doubled-byte-order-mark](bug-import-misreads-doubled-byte-order-mark.md) | A second byte order mark hid the first column from an import |
 | [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |
 | [interrupted-replacement-keeps-space](bug-interrupted-replacement-keeps-space.md) | A kill left a mirror's temporary file, whose space a full disk never got back |
 | [join-before-name-keeps-board-nameless](bug-join-before-name-keeps-board-nameless.md) | A board that was joined before the archive had its name stayed nameless |
