@@ -207,8 +207,9 @@ impl<S: Store> Replica<S> {
         if snapshots.origins.is_empty() {
             return Ok(());
         }
-        let carried = state.neighborhood.collect_requested_boards().difference(&state.active);
-        let carried = carried.difference(&state.select_excess_boards());
+        let carried =
+            state.neighborhood.collect_requested_boards().union(&state.collect_fallback_boards(state.device));
+        let carried = carried.difference(&state.active).difference(&state.select_excess_boards());
         let staged =
             snapshots.get_staged_boards().difference(&carried).difference(&state.list_needed_snapshots());
         let staged = staged.difference(&state.list_replacements());

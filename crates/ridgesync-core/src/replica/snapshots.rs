@@ -24,7 +24,11 @@ impl<S: Store> Replica<S> {
             boards = boards.difference(&state.active);
         }
         if !options.replaces_newer {
-            boards = boards.difference(&state.find_newer_snapshots(&boards, &origin.cut));
+            let mut newer = state.find_newer_snapshots(&boards, &origin.cut);
+            if state.is_partitioned() && !newer.is_empty() {
+                newer = newer.difference(&state.find_snapshots_ahead(&origin.cut));
+            }
+            boards = boards.difference(&newer);
         }
         if !state.has_shown_nothing() {
             boards = boards.difference(&state.find_uncontinuable_snapshots(&boards, &origin.cut));

@@ -49,8 +49,16 @@ impl State {
     /// Whether this device is stale and still hears from an archive. Its boards would then only take the room of later
     /// snapshots in a relay.
     pub fn expects_snapshots(&self) -> bool {
-        let times_s = self.get_latest_news_s().zip(self.volatile.wall_s);
-        self.needs_rebase() && times_s.is_some_and(|(news_s, wall_s)| news_s.abs_diff(wall_s) < MAX_LAG_S)
+        self.needs_rebase() && self.get_news_age_s().is_some_and(|age_s| age_s < MAX_LAG_S)
+    }
+
+    /// Whether this device no longer hears from an archive. It then cannot count on later snapshots than its peers have.
+    pub fn is_partitioned(&self) -> bool {
+        !self.is_archive && self.get_news_age_s() >= Some(MAX_LAG_S)
+    }
+
+    fn get_news_age_s(&self) -> Option<u64> {
+        Some(self.get_latest_news_s()?.abs_diff(self.volatile.wall_s?))
     }
 
     /// Updates `lag` at the end of a meeting. `previous_s` is the time of the one before with the same peer.

@@ -270,7 +270,10 @@ impl Neighborhood {
         })
     }
 
-    fn collect_boards(&self, select_boards: impl Fn(&JoinRequest) -> Option<&BoardSet>) -> BoardSet {
+    pub(super) fn collect_boards(
+        &self,
+        select_boards: impl Fn(&JoinRequest) -> Option<&BoardSet>,
+    ) -> BoardSet {
         BoardSet::union_all(self.requests.values().filter_map(|(request, _)| select_boards(request).cloned()))
     }
 }

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::{Piece, State};
-use crate::{BoardId, BoardSet, Cut, DotSet};
+use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet};
 
 impl State {
     /// Whether the active boards must be replaced by snapshots.
@@ -41,6 +41,24 @@ impl State {
             && self.find_replayable(&others, &cut).len() == others.len()
             && self.coverage.find_uncovered_boards(&ahead, &replayed).is_empty();
         if is_sufficient { ahead } else { BoardSet::default() }
+    }
+
+    /// On a partitioned device, the result of `find_snapshots_ahead` for the cut of any staged snapshot.
+    pub fn find_unmatched_snapshots(&self) -> BoardSet {
+        let cuts = self.snapshots.list_staged_cuts(&self.active).take_while(|_| self.is_partitioned());
+        BoardSet::union_all(cuts.map(|cut| self.find_snapshots_ahead(cut)))
+    }
+
+    /// On a partitioned relay, all boards of the requests for snapshots of devices other than `excluded`. Such a device may
+    /// have to replace its later snapshots too.
+    pub fn collect_fallback_boards(&self, excluded: DeviceId) -> BoardSet {
+        if !self.is_partitioned() {
+            return BoardSet::default();
+        }
+        self.neighborhood.collect_boards(|request| {
+            (![self.device, excluded].contains(&request.device) && !request.snapshot_boards.is_empty())
+                .then_some(&request.boards)
+        })
     }
 
     /// The archived entries that belong to a rebase that has begun, which is one step: those of its cut, and the trimmed

@@ -59,6 +59,11 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             let requested = state.neighborhood.list_foreign_requests(config.peer);
             request_gateway_boards(situation, &requested)
                 .or_else(|| request_carried_snapshots(situation, &requested))
+                .or_else(|| {
+                    let boards =
+                        (!situation.link.is_uplink()).then(|| state.collect_fallback_boards(config.peer))?;
+                    request_carried_snapshots(situation, &[boards])
+                })
         }
         _ => None,
     }

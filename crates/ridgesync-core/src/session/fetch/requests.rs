@@ -221,6 +221,11 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let boards = boards.difference(situation.deferred_boards);
     request_own_snapshots(situation, boards.difference(&postponed))
         .or_else(|| request_later_snapshots(situation, boards.difference(&situation.round.snapshot_boards)))
+        .or_else(|| {
+            // A relay that has brought the older snapshots may have the other boards at their cut.
+            let boards = (!situation.link.is_uplink()).then(|| state.find_unmatched_snapshots())?;
+            request_own_snapshots(situation, boards.difference(situation.refreshed_boards))
+        })
 }
 
 /// Asks a relay for those snapshots of `boards` that add to the staged ones. It may have got them since the last request.

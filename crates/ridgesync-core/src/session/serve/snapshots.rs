@@ -67,10 +67,12 @@ impl SnapshotSource {
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
         // A stale relay can have later snapshots of its own boards. A peer needs those if the shown ones add nothing, or are
-        // behind the snapshots of its other boards. A part of a set would keep it from taking a complete, older one.
+        // behind the snapshots of its other boards. A part of a set would keep it from taking a complete, older one,
+        // unless it is partitioned.
         let is_ahead = |cut: &Cut| !cut.intersection(&state.archived).is_subset(&state.visible);
         let needs_staged = state.has_begun_rebase()
-            && request.held_boards.is_subset(state.snapshots.get_complete_boards())
+            && (state.is_partitioned()
+                || request.held_boards.is_subset(state.snapshots.get_complete_boards()))
             && (!adds_entries(&origins[&own_origin_id])
                 || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
         let serves_active = is_urgent || !state.expects_snapshots();
