@@ -1,4 +1,4 @@
-# Open: two stale relays each withhold a part of the boards
+# Two stale relays each withheld a part of the boards
 
 **Found by** an independent model tester of the fixes of sessions.
 
@@ -6,8 +6,8 @@
 
 **Cause.** A relay [serves later snapshots of its own boards](bug-stale-relay-withholds-shared-board.md) only as a complete set.
 
-**Fix.** Serving each by itself delivered in 5 round trips, but stalled another tablet that 0.4.0 serves, so that was undone.
+**Fix.** A relay without news of an archive for four days serves each by itself. An earlier attempt to do so stalled another tablet, which can now [replace that part](bug-later-snapshot-blocks-older-holder.md).
 
-**Test.** `two_relays_withhold_shared_boards`, an expected failure.
+**Test.** `two_relays_withhold_shared_boards` and `staged_snapshot_blocks_older_holder`.
 
 **Cost.** None.

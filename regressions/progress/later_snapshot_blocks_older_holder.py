@@ -1,5 +1,5 @@
 """Expected: an edit reaches a tablet through a relay that meets it and a holder of all its boards every day (B2, R17).
-Open: a visitor gives the tablet a later snapshot of one of the two boards, and the tablet then refuses the holder's.
+Without the fix: a visitor gives the tablet a later snapshot of one board, and the tablet then refuses the holder's.
 """
 
 from support.api import read_count

@@ -1,6 +1,6 @@
 """Expected: an edit reaches a tablet through two relays that together bring all its boards at one cut (B2,
 R17).
-Open: each stale relay has snapshots of only a part of the tablet's boards, so it withholds the board that
+Without the fix: each stale relay has snapshots of only a part of the tablet's boards, so it withholds the board that
 it stores.
 """
 
