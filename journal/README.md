@@ -465,7 +465,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
 | [small-leader-blocks-relay-data](bug-small-leader-blocks-relay-data.md) | A leader with a small relay budget kept its crew mates from relaying |
 | [slow-disk-makes-link-uplink](bug-slow-disk-makes-link-uplink.md) | A slow disk made a fast link an uplink |
-| [later-snapshot-blocks-older-holder](bug-later-snapshot-blocks-older-holder.md) | Open: a later snapshot of one board keeps out a relay's complete, older set |
+| [later-snapshot-blocks-older-holder](bug-later-snapshot-blocks-older-holder.md) | A later snapshot of one board kept out a relay's complete, older set |
 | [small-meetings-never-measure-uplink](bug-small-meetings-never-measure-uplink.md) | Small meetings never measure an undeclared uplink |
 | [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Behind a relay with room for one board, a delivery could take more than 40 round trips |
 | [stale-gateway-keeps-out-later-snapshots](bug-stale-gateway-keeps-out-later-snapshots.md) | The boards of a stale gateway kept later snapshots out for good |
@@ -541,7 +541,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | Open: a late concurrent edit keeps an archive from correcting its write-back |
 | [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | Open: after a reissued move, a delete destroys the twin of a task of 0.3.0 |
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
-| [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Open: two stale relays each withhold a part of the boards |
+| [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Two stale relays each withheld a part of the boards |
 | [names-of-unknown-age](bug-names-of-unknown-age.md) | A board name without a stamp was never corrected |
 | [restored-archive-takes-written-off-name](bug-restored-archive-takes-written-off-name.md) | A restored archive kept the name of a written-off rename |
 | [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | A stale tablet with an open join stalled behind small relays |
