@@ -534,6 +534,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restored-archive-dates-empty-board](bug-restored-archive-dates-empty-board.md) | A restored and then rebuilt archive dated an empty board as current |
 | [loss-marker-outlives-refill](bug-loss-marker-outlives-refill.md) | After one loss of entries, each rebuild of an archive forgot empty boards |
 | [unreadable-mirror-is-kept](bug-unreadable-mirror-is-kept.md) | A mostly unreadable mirror was never replaced |
+| [rebuild-reports-archived-board-as-unshared](bug-rebuild-reports-archived-board-as-unshared.md) | After a rebuild, status counted an archived board as known to no peer |
+| [sparse-restore-has-no-reserve](bug-sparse-restore-has-no-reserve.md) | A tablet that was restored from a sparse copy had no disk reserve |
 | [large-damaged-archive-cannot-start](bug-large-damaged-archive-cannot-start.md) | A damaged archive above 1 GiB did not start without room for a second store |
 | [damage-erases-link-counts](bug-damage-erases-link-counts.md) | Damage in `links/` erased the day's counts, so relaying exceeded the uplink quota |
 | [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |

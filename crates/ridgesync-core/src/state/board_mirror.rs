@@ -53,7 +53,7 @@ struct Summary {
 #[derive(Serialize, Deserialize)]
 struct Flags {
     write_offs: [DotSet; 3],
-    board_sets: [BoardSet; 3],
+    board_sets: [BoardSet; 4],
     unverified_retained: OrdSet<BoardId>,
 }
 
@@ -132,7 +132,8 @@ impl State {
         Flags {
             write_offs: [&self.written_off, &self.applied_write_offs, &self.unverified_write_offs]
                 .map(Clone::clone),
-            board_sets: [&self.hidden, &self.closing_boards, &unverified.active].map(Clone::clone),
+            board_sets: [&self.hidden, &self.closing_boards, &unverified.active, &self.unshared_boards]
+                .map(Clone::clone),
             unverified_retained: unverified.retained.clone(),
         }
     }
@@ -293,7 +294,8 @@ impl Decoder {
             Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
             Record::Flags(flags) => {
                 [state.written_off, state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
-                [state.hidden, state.closing_boards, state.added.unverified.active] = flags.board_sets;
+                [state.hidden, state.closing_boards, state.added.unverified.active, state.unshared_boards] =
+                    flags.board_sets;
                 state.added.unverified.retained = flags.unverified_retained;
             }
         }
@@ -321,7 +323,6 @@ impl Decoder {
         state.boards = boards;
         state.hidden = state.hidden.intersection(&state.active);
         state.directory = state.names.keys().copied().collect();
-        state.unshared_boards = state.active.iter().filter(|board| board.creator() == state.device).collect();
         state.snapshots.drop_boards(&BoardSet::default(), &BoardSet::default());
         state.added.saved_format = STORE_FORMAT_VERSION;
         Some(state)

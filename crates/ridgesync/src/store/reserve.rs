@@ -32,7 +32,9 @@ pub(super) struct Reserve {
 impl Reserve {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         let file = open_private_file(path)?;
-        Ok(Self { length: file.metadata()?.len(), file, path: path.to_owned() })
+        // A backup tool can have replaced the blocks by holes.
+        let length = file.metadata()?.len().min(fs4::FileExt::allocated_size(&file)?);
+        Ok(Self { length, file, path: path.to_owned() })
     }
 
     /// Grows to the space that deleting everything from the database takes, or rebuilding it from the mirror.
