@@ -547,7 +547,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [names-of-unknown-age](bug-names-of-unknown-age.md) | A board name without a stamp was never corrected |
 | [restored-archive-takes-written-off-name](bug-restored-archive-takes-written-off-name.md) | A restored archive kept the name of a written-off rename |
 | [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | A stale tablet with an open join stalled behind small relays |
-| [upgrade-audit-shows-task-twice](bug-upgrade-audit-shows-task-twice.md) | Open: an archive showed a task twice in an upgrade campaign |
+| [upgrade-audit-shows-task-twice](bug-upgrade-audit-shows-task-twice.md) | An old repair's mark left a task on two boards of an archive |
 | [follower-never-takes-over](bug-follower-never-takes-over.md) | A follower did not take over the relay data of a leader that had gone |
 | [follower-delegates-to-unreachable-leader](bug-follower-delegates-to-unreachable-leader.md) | A follower left its relay data to a mate that did not relay for it |
 | [follower-delegates-across-archives](bug-follower-delegates-across-archives.md) | A follower left its relay data to a mate whose archive was cut off |

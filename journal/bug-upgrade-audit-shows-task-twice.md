@@ -1,14 +1,14 @@
-# Open: an archive showed a task twice in an upgrade campaign
+# An old repair's mark left a task on two boards of an archive
 
-**Found by** the audit in `.ci/run upgrade`, on `00b83ed`.
+**Found by** the audit in `.ci/run upgrade`, on `00b83ed`, and again in a run that started on 0.4.0.
 
-**How it showed.** `live-archive-loss`, seed 1, starting on 0.3.0: `one copy: task-1-2` in record 6394, a read of `archive0`. One copy had `version` 1882, and the other 1515. Neither was pending.
-Each had an edit that the other lacked. Two earlier runs with the same engine passed, since the audit's threads are not deterministic.
+**How it showed.** An archive that had lost its disk applied its history in another order, and showed a task on two boards. In one run the copies were still in its store at the end.
 
-**Cause.** Not established.
+**Cause.** `aa85244` let a superseded key replace the higher keys of its board, since a repair of 0.5.0 has a slice on each board that it marks. Those of 0.3.0 and 0.4.0 also mark a board
+that the task has left, without a slice. If a concurrent move had taken the task back there, the mark replaced the only key that led to that copy, and no slot was due. An archive indexes only due slots.
 
-**Fix.** None, and no code was tried.
+**Fix.** A mark that replaces a higher, open key stays open and makes the slot due, in a repair and in a state transfer.
 
-**Test.** No directed case. The campaign is unchanged, so it can fail again.
+**Test.** `regressions/safety/old_mark_hides_returned_task.py`, and `a_mark_without_a_slice_on_its_board_keeps_the_link_to_a_later_move` in the item tests.
 
-**Cost.** None.
+**Cost.** One further repair when any repair's mark meets such a key. Not measured.

@@ -40,7 +40,9 @@ impl<'a> SlotData<'a> {
                 self.relocate(board, None, locations[0].stamp, is_stated)
             }
             Effect::Repair { content, locations } => {
+                let earlier_keys = self.locations.clone();
                 let has_changed = self.merge_repaired_locations(board, locations);
+                let has_reopened = self.reopen_displaced_keys(board, &earlier_keys);
                 self.end_repaired_compression(board, content, locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
@@ -54,8 +56,8 @@ impl<'a> SlotData<'a> {
                     && self.content.fields[..] != content.fields[..];
                 let has_stranded_value = has_stranded_value
                     || (self.content.has_later_expired_version(content) && self.has_departed(board));
-                is_stated = is_covered && !has_stranded_value;
-                has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
+                is_stated = is_covered && !has_stranded_value && !has_reopened;
+                has_changed || has_reopened || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
         };
         self.remove_inactive_markers(board);
@@ -79,10 +81,13 @@ impl<'a> SlotData<'a> {
             counters.iter().for_each(|counter| self.merge_counter(*counter));
             has_new_value = self.content.merge(board, content);
         }
-        let has_location_changed = self.merge_transferred_locations(board, difference);
+        let is_stated = is_base && !is_due;
+        let earlier_keys = if is_stated { SmallVec::new() } else { self.locations.clone() };
+        let mut has_location_changed = self.merge_transferred_locations(board, difference);
+        has_location_changed |= self.reopen_displaced_keys(board, &earlier_keys);
         self.remove_inactive_markers(board);
         self.end_shown_compression(board);
-        self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
+        self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
 
     /// Whether the author of `effect`, which writes `stamp`, can have had this slot. Its values are merged already.
@@ -221,6 +226,21 @@ impl<'a> SlotData<'a> {
         has_changed
     }
 
+    /// Opens each mark that has replaced a higher, open key among `earlier_keys`, and returns whether there was any. A repair
+    /// of a release before 0.5 repeats old marks without a slice on their boards, where that key's move may still show the task.
+    fn reopen_displaced_keys(&mut self, board: BoardId, earlier_keys: &[Location]) -> bool {
+        let mut has_reopened = false;
+        for mark in self.locations.iter_mut().filter(|key| key.is_superseded) {
+            let is_displaced = |key: &Location| {
+                key.board == mark.board && key.stamp > mark.stamp && key.is_open_elsewhere(board)
+            };
+            if earlier_keys.iter().any(is_displaced) {
+                (mark.is_settled, has_reopened) = (false, true);
+            }
+        }
+        has_reopened
+    }
+
     /// Removes `keys` from the location map, except those that the conflict report needs.
     fn settle_locations(&mut self, board: BoardId, keys: impl Iterator<Item = Location>) {
         for key in keys {
@@ -238,7 +258,7 @@ impl<'a> SlotData<'a> {
 
     /// Merges keys into the location map. Returns whether a stamp changed, or a settled key is open again.
     ///
-    /// A superseded key also stands for the higher, losing keys of its board, since its repair has reached that board.
+    /// A superseded key also stands for the higher, losing keys of its board.
     pub(super) fn merge_locations(&mut self, locations: &[Location]) -> bool {
         let mut has_changed = false;
         for &location in locations {

@@ -3,8 +3,8 @@
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::BoardId;
-use ridgesync_core::items::Conflict;
 use ridgesync_core::items::limits::MAX_NAME_LENGTH;
+use ridgesync_core::items::{Conflict, Effect, Location, TaskIndex, build_repair, parse_slice};
 use serde_json::{Value, json};
 
 use crate::network::*;
@@ -332,5 +332,38 @@ fn random_moves_among_boards_that_have_held_the_id_leave_one_task_with_every_edi
         network.assert_task("t", expected_board, expected);
         let slots = network.devices[0].boards.values().flat_map(|state| state.slots());
         assert_eq!(slots.filter(|slot| slot.is_located()).count(), 1);
+    }
+}
+
+#[test]
+fn a_mark_without_a_slice_on_its_board_keeps_the_link_to_a_later_move() {
+    for is_coalesced in [false, true] {
+        let mut network = Network::new(&[[X, Y, Z]; 2]);
+        (0..2).for_each(|device| network.make_archive(device));
+        network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+        let marked_stamp = network.commit(0, &[move_task(X, "t", Y)]);
+        network.commit(0, &[move_task(Y, "t", X)]);
+        network.deliver_all();
+        network.commit(0, &[move_task(X, "t", Y)]);
+        network.commit(1, &[set_field(X, "t", "a", Some(2))]);
+        network.commit(1, &[move_task(X, "t", Z)]);
+
+        // Releases 0.3 and 0.4 mark a key of a board that the task has left, and give that board no slice.
+        let boards = &network.devices[1].boards;
+        let key = boards[&X].slots_with_id(b"t").next().unwrap().key();
+        let slices = build_repair(boards, &TaskIndex::new(true), [(X, key)]);
+        let mut repair = parse_slice(&slices[0].1).next().unwrap();
+        let Effect::Repair { locations, .. } = &mut repair.effect else { panic!("{repair:?} is no repair") };
+        let mark = Location { board: Some(Y), stamp: marked_stamp, is_superseded: true, ..locations[0] };
+        locations.insert(0, mark);
+        let mut slice = Vec::new();
+        repair.write(&mut slice);
+        network.append_entry(1, vec![(X, slice.clone()), (Z, slice)]);
+
+        match is_coalesced {
+            true => network.deliver_coalesced(0, 1, 0, 8),
+            false => network.deliver(0, network.log.len() - 1),
+        }
+        assert_eq!([Y, Z].map(|board| read_task(&network, 0, board)), [json!(null), json!({"a": 2})]);
     }
 }
