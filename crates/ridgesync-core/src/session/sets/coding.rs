@@ -142,13 +142,16 @@ pub fn decode_counts(
 /// previous head's device, the index of its writer from the device's last, and its distance from the cut.
 pub fn encode_heads(heads: &DotSet, cut: &DotSet) -> Vec<u8> {
     let (mut output, mut previous_device) = (Vec::new(), 0);
+    let mut device_ranges = DeviceRanges::default();
     for head in heads.last_dots() {
         let device = head.writer.device();
-        let mut ranges = cut.get_device(device).ranges().skip_while(|range| range.writer < head.writer);
-        let (range, index) = (ranges.next().expect("heads are a subset of their cut"), ranges.count());
+        let ranges = device_ranges.load_ranges(cut, device);
+        let position = ranges.partition_point(|range| range.writer < head.writer);
+        let (range, later_ranges) =
+            ranges[position..].split_first().expect("heads are a subset of their cut");
         write_varint(&mut output, (device.0 - std::mem::replace(&mut previous_device, device.0)).into());
         let distance = u64::from(range.last - head.sequence);
-        write_varint(&mut output, (index as u64) << 1 | u64::from(distance > 0));
+        write_varint(&mut output, (later_ranges.len() as u64) << 1 | u64::from(distance > 0));
         if distance > 0 {
             write_varint(&mut output, distance);
         }
@@ -158,21 +161,38 @@ pub fn encode_heads(heads: &DotSet, cut: &DotSet) -> Vec<u8> {
 
 pub fn decode_heads(bytes: &[u8], cut: &DotSet) -> Result<DotSet, DecodeError> {
     let (mut reader, mut device, mut heads) = (Reader::new(bytes), DeviceId(0), Vec::new());
+    let mut device_ranges = DeviceRanges::default();
     while !reader.is_empty() {
         device.0 = device.0.saturating_add(reader.read_varint_u32()?);
         let code = reader.read_varint_u32()?;
         let distance = if code & 1 == 1 { reader.read_varint_u32()? } else { 0 };
-        let part = cut.get_device(device);
-        let range = part
-            .count_ranges()
-            .checked_sub(1 + (code as usize >> 1))
-            .and_then(|index| part.ranges().nth(index));
-        let range = range
+        let range = device_ranges
+            .load_ranges(cut, device)
+            .iter()
+            .nth_back(code as usize >> 1)
             .filter(|range| distance < range.last)
             .ok_or(DecodeError::Malformed("a head is outside its cut"))?;
         heads.push(Dot::new(range.writer, range.last - distance));
     }
     Ok(DotSet::from_prefixes(heads))
+}
+
+/// The ranges of one device in a cut. Each reissue is a writer and a head, so one device can have thousands of both.
+#[derive(Default)]
+struct DeviceRanges {
+    device: Option<DeviceId>,
+    ranges: Vec<DotRange>,
+}
+
+impl DeviceRanges {
+    /// Reads `cut` only if `device` differs from that of the last call.
+    fn load_ranges(&mut self, cut: &DotSet, device: DeviceId) -> &[DotRange] {
+        if self.device.replace(device) != Some(device) {
+            self.ranges.clear();
+            self.ranges.extend(cut.get_device(device).ranges());
+        }
+        &self.ranges
+    }
 }
 
 /// Keys ascend like the writers: the device, and then the 40 bits that tell its runs apart.
