@@ -490,8 +490,14 @@ impl Components {
         let is_due = |(met_s, count): (u64, u32)| {
             met_s.abs_diff(now.wall_s) >= MEETING_INTERVAL_S || count != name_count
         };
+        // Blocked joins can fill every short meeting, and a tablet notices only at `Met` that it stays behind.
+        let awaits_only_joins = || {
+            !config.is_peer_archive
+                && self.fetch.is_replacing_join_snapshots()
+                && state.lacks_archived_entries()
+        };
         if channel.progress.is_current
-            && !self.fetch.is_awaiting_urgent()
+            && (!self.fetch.is_awaiting_urgent() || awaits_only_joins())
             && (self.last_meeting.is_none_or(is_due) || config.is_peer_archive && state.is_stale_gateway())
         {
             self.last_meeting = Some((now.wall_s, name_count));

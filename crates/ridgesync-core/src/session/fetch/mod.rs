@@ -94,6 +94,15 @@ impl Fetch {
         self.streams.keys().next().is_some_and(|stream| stream.is_urgent())
     }
 
+    /// Whether each open urgent response only replaces complete snapshots of joining boards.
+    pub fn is_replacing_join_snapshots(&self) -> bool {
+        self.streams.iter().filter(|(stream, _)| stream.is_urgent()).all(|(_, open)| {
+            let state = &open.view.0;
+            matches!(&open.request, Request::Snapshots(request)
+                if request.boards.is_subset(&state.joining.intersection(state.snapshots.get_complete_boards())))
+        })
+    }
+
     /// What repairs and joins must wait for.
     pub fn describe_download(&self, is_archive: bool) -> Download {
         let mut started = self.streams.iter().filter(|(_, open)| open.has_data).map(|(stream, _)| *stream);
