@@ -545,6 +545,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
 | [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Two stale relays each withheld a part of the boards |
 | [large-reissue-blocks-joins](bug-large-reissue-blocks-joins.md) | A tablet with thousands of reissued transactions served no join |
+| [blocked-joins-keep-tablet-stale](bug-blocked-joins-keep-tablet-stale.md) | Blocked joins kept a tablet from noticing that it was stale |
+| [blocked-join-fills-small-gateway](bug-blocked-join-fills-small-gateway.md) | Open: the board of a blocked join fills a small gateway |
+| [written-off-labels-remain](bug-written-off-labels-remain.md) | Open: a written-off name or closing can outlast meetings with an archive |
 | [names-of-unknown-age](bug-names-of-unknown-age.md) | A board name without a stamp was never corrected |
 | [restored-archive-takes-written-off-name](bug-restored-archive-takes-written-off-name.md) | A restored archive kept the name of a written-off rename |
 | [joining-mate-stalls-behind-small-relays](bug-joining-mate-stalls-behind-small-relays.md) | A stale tablet with an open join stalled behind small relays |

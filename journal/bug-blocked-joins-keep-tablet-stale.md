@@ -10,4 +10,4 @@
 
 **Test.** `blocked_joins_keep_tablet_stale`.
 
-**Cost.** Not measured.
+**Cost.** None found. Of 160 random scenarios on real nodes, 6 stalled and [one](bug-blocked-join-fills-small-gateway.md) still does. The others differ by up to two round trips, in both directions.
