@@ -558,3 +558,5 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [live-relay-withholds-refill](bug-live-relay-withholds-refill.md) | A live relay did not upload an entry that its archive had lost |
 | [live-relay-drops-excess-joins](bug-live-relay-drops-excess-joins.md) | A relay never learned a join request again that it had had no room for |
 | [live-peer-gets-no-second-copy](bug-live-peer-gets-no-second-copy.md) | A peer in one long live session was never offered a second copy |
+| [reset-clock-counts-as-import](bug-reset-clock-counts-as-import.md) | A write from a clock that was reset to 1970 counted as an import |
+| [follower-waits-for-silent-uplink](bug-follower-waits-for-silent-uplink.md) | A follower left its relay data to a served leader whose uplink was silent |

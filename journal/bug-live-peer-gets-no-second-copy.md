@@ -10,4 +10,4 @@
 
 **Test.** `regressions/safety/live_peer_gets_no_second_copy.py`.
 
-**Cost.** Up to 4 KiB an hour for each live peer, while any entry lacks a holder.
+**Cost.** One offer an hour for each live peer, while any entry lacks a holder. The first version limited it to 4 KiB on every link, so a tester of the fix lost a longer transaction.

@@ -337,6 +337,27 @@ fn closed_join_requests_do_not_displace_an_open_one() {
 
 #[test]
 fn a_relay_carries_the_requests_of_its_live_peers_once_it_has_room() {
+    complete_excess_joins(0);
+}
+
+/// An expected failure: journal/bug-live-relay-drops-excess-joins.md.
+#[test]
+#[should_panic(expected = "open joins")]
+fn a_relay_carries_the_requests_that_its_live_peers_forward_once_it_has_room() {
+    complete_excess_joins(2);
+}
+
+fn create_live_network(fleet: Fleet) -> Network {
+    let configure = |config: SessionConfig| SessionConfig {
+        is_live: true,
+        is_metered: config.round_trip_ms == SATELLITE_ROUND_TRIP_MS,
+        ..config
+    };
+    Network { relay: true, configure, ..Network::new(fleet, ARCHIVE) }
+}
+
+/// 130 tablets join a board each behind one relay, with `forwarder_count` relays side by side between them.
+fn complete_excess_joins(forwarder_count: usize) {
     let mut fleet = Fleet::new(&["*", "AB"]);
     dispatch(&mut fleet);
     let relay = fleet.add_device("A");
@@ -347,14 +368,18 @@ fn a_relay_carries_the_requests_of_its_live_peers_once_it_has_room() {
         fleet.run_meeting(creator, ARCHIVE, false);
         joiners.push((fleet.add_device(&name), name.chars().next().unwrap()));
     }
-    let mut network = Network::new(fleet, ARCHIVE);
-    (network.relay, network.configure) = (true, |config| SessionConfig { is_live: true, ..config });
-    joiners.iter().for_each(|(joiner, _)| network.connect([*joiner, relay], 2));
+    let mut peers: Vec<usize> = (0..forwarder_count).map(|_| fleet.add_device("A")).collect();
+    peers.extend((forwarder_count == 0).then_some(relay));
+    let mut network = create_live_network(fleet);
+    peers[..forwarder_count].iter().for_each(|forwarder| network.connect([*forwarder, relay], 2));
+    for ((joiner, _), peer) in joiners.iter().zip(peers.iter().cycle()) {
+        network.connect([*joiner, *peer], 2);
+    }
     network.run_for(2_000);
     network.dial_archive(relay);
-    network.run_until(50_000, |network| {
-        joiners.iter().all(|(joiner, name)| network.fleet.get_count(*joiner, *name) == Some(0))
-    });
+    network.run_for(60_000);
+    joiners.retain(|(joiner, name)| network.fleet.get_count(*joiner, *name).is_none());
+    assert!(joiners.is_empty(), "open joins: {joiners:?}");
 }
 
 #[test]

@@ -56,11 +56,7 @@ impl CopyAssignments {
             self.last_offer_s = now.wall_s;
             if is_told && peer.is_relaying() {
                 let own = select_own();
-                let unassigned = holders.select_unassigned(&own);
-                self.offered = limit_offer(&unassigned, channel.link.is_uplink(), inputs)?;
-                if self.offered.is_empty() && peer.is_gateway {
-                    self.offered = take_long_offer(&unassigned, inputs);
-                }
+                self.offered = select_offer(&holders.select_unassigned(&own), inputs, peer, channel)?;
                 if self.offered.is_empty() {
                     let dots =
                         select_with_remote_holder(&holders.select_assignable(config.peer, &own), state);
@@ -76,7 +72,7 @@ impl CopyAssignments {
         {
             self.last_offer_s = now.wall_s;
             let unassigned = holders.select_unassigned(&select_own()).difference(&self.live_offers);
-            let offer = limit_offer(&unassigned, true, inputs)?;
+            let offer = select_offer(&unassigned, inputs, peer, channel)?;
             self.live_offers.insert_all(&offer);
             send_copies(&offer, channel);
         }
@@ -111,6 +107,17 @@ fn select_with_remote_holder(dots: &DotSet, state: &State) -> DotSet {
         .map(|holder| holders.get_dots(holder).intersection(dots))
         .find(|kept| !kept.is_empty())
         .unwrap_or_default()
+}
+
+/// The next offer of the `unassigned` entries.
+fn select_offer(
+    unassigned: &DotSet,
+    inputs: &Inputs<'_>,
+    peer: &Peer,
+    channel: &Channel,
+) -> Result<DotSet, StoreError> {
+    let offer = limit_offer(unassigned, channel.link.is_uplink(), inputs)?;
+    Ok(if offer.is_empty() && peer.is_gateway { take_long_offer(unassigned, inputs) } else { offer })
 }
 
 /// The first of the `candidates` that fit in one offer.

@@ -4,7 +4,7 @@
 //! that peer's own claim on the same connection, so of two simultaneous claims each side sees the other's in time.
 
 use crate::session::channel::{Channel, Inputs, Peer};
-use crate::session::hub::{Crew, LinkState};
+use crate::session::hub::{Crew, LinkState, Turn};
 use crate::session::link::Link;
 use crate::session::peer_messages::collect_missing_dots;
 use crate::session::sets::BaselineHint;
@@ -49,9 +49,14 @@ impl CrewRole {
         inputs.hub.update_link(|link| {
             // A quota can end the relaying of an open session.
             link.exchanges_relay_data = inputs.is_relaying() && peer.is_relaying();
+            let is_silent = link.turns.iter().any(|turn| {
+                let Turn::Holding(start_ms) = *turn else { return false };
+                let deadline_ms = channel.link.get_last_received_ms().max(start_ms) + LEADER_SILENCE_MS;
+                link.claim.is_some() && !channel.wait_until(deadline_ms, inputs.now)
+            });
             if let Some(claim) = &mut link.claim {
-                (claim.relay, claim.is_peer_archive) =
-                    (can_relay_for_crew(inputs), self.has_complete_archive(inputs));
+                claim.relay = can_relay_for_crew(inputs) && !is_silent;
+                claim.is_peer_archive = self.has_complete_archive(inputs);
             }
         });
         if !channel.link.is_uplink() || inputs.state.is_archive {
