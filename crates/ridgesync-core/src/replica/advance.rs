@@ -80,6 +80,7 @@ impl<S: Store> Replica<S> {
                 || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
+                replica.downloads.has_served_join = false;
                 replica.publish_join_request(now)?;
                 replica.measure_cached_boards();
                 replica.drop_unneeded_snapshots()?;
@@ -154,7 +155,8 @@ impl<S: Store> Replica<S> {
         // The steps that have been requested do not cover these boards, so an activation would hold them all back. Without
         // any, the rest of a response can still bring a snapshot that needs no later cut.
         let awaited = if boards.is_empty() { Download::Other } else { Download::ActiveBoards };
-        if self.downloads.is_open(awaited, now)
+        let is_released = self.downloads.has_served_join && !boards.is_empty();
+        if (self.downloads.is_open(awaited, now) && !is_released)
             || self.frontier.find_joinable_cut(state, &self.frontier.reachable.join(&state.visible)).is_some()
         {
             Ok(false)

@@ -22,6 +22,8 @@ pub(super) struct Downloads {
     pub has_undone_step: bool,
     /// Whether a response has ended, and the visible cut has not caught up since. Its steps wait for no other response.
     has_ended_response: bool,
+    /// Whether a peer has served a join, and [`Replica::advance`] has not run out of work since.
+    pub has_served_join: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
     /// The state in which the staged transfer was last found applicable. That check is linear in the fleet.
@@ -73,8 +75,9 @@ impl Downloads {
         !self.has_undone_step && self.is_open(Download::Other, now) && !self.has_ended_response
     }
 
-    /// Lets joins go ahead of the open responses, until those deliver more.
+    /// Lets joins go ahead of the open responses, while `has_served_join` is set and until those deliver more.
     pub fn release_joins(&mut self) {
+        self.has_served_join = true;
         self.open.values_mut().for_each(|(download, _)| *download = Download::Other);
     }
 
@@ -133,5 +136,29 @@ impl<S: Store> Replica<S> {
         let (prepared, _) = std::mem::take(&mut self.downloads.prepared);
         let event = if is_applicable { Event::TransferApplied(prepared) } else { Event::TransferDropped };
         self.record(event).map(|()| true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local::apply_deliveries;
+    use crate::state::{Origin, Piece, StagingOptions};
+    use crate::{BoardId, Delivery, MemoryStore, ReplicaConfig};
+
+    #[test]
+    fn a_served_join_is_activated_although_a_catch_up_delivers_more_first() {
+        let (board, now) = (BoardId::new(DeviceId(2), 1), Time::default());
+        let mut replica =
+            Replica::open(ReplicaConfig::new(DeviceId(1), false, 1), MemoryStore::new()).unwrap();
+        replica.change_replica_set(&[board], &[]).unwrap();
+        let piece = Piece { origin_id: Origin::default().compute_id(), ..Piece::default() };
+        let snapshot =
+            Delivery::Snapshots(Origin::default(), vec![(board, piece)], StagingOptions::default());
+        let catch_up = Delivery::Download(DeviceId(0), Download::ActiveBoards);
+        apply_deliveries(&mut replica, vec![catch_up.clone(), snapshot], now).unwrap();
+        assert!(!replica.state.active.contains(board));
+        apply_deliveries(&mut replica, vec![Delivery::JoinServed, catch_up], now).unwrap();
+        assert!(replica.state.active.contains(board));
     }
 }
