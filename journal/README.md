@@ -174,6 +174,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [fast-clock-on-other-item](bug-fast-clock-on-other-item.md) | K32: a fast clock on one item misordered the edits of another |
 | [stale-tablet-behind-relays](bug-stale-tablet-behind-relays.md) | K33: A stale tablet behind relays stayed stale until a timer ended it |
 | [meeting-ends-before-repairs](bug-meeting-ends-before-repairs.md) | K34: A complete meeting with an idle archive left 89 of 170 boards different |
+| [meeting-ends-after-second-request](bug-meeting-ends-after-second-request.md) | A meeting with an archive was complete before the entries of a second request were exchanged |
 | [repeated-upload-fills-windows](bug-repeated-upload-fills-windows.md) | K35: an upload that the archive could not use filled every short window |
 | [new-board-blocks-catch-up](bug-new-board-blocks-catch-up.md) | K36: A tablet that had created a board got nothing from a fresher crew mate |
 | [peered-archives-never-refill](bug-peered-archives-never-refill.md) | K37: two peered archives never refilled through relays |

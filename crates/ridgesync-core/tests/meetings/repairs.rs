@@ -2,7 +2,7 @@
 
 use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, DeviceId, Dot, Download};
+use ridgesync_core::{Delivery, DeviceId, Dot, Download, Tuning};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -243,4 +243,53 @@ fn a_refilling_archive_does_not_repeat_the_repairs_that_are_still_to_arrive() {
     fleet.run_meeting(refilling, 0, true);
     assert_eq!(fleet.get_status(refilling).repair_count, 0);
     assert_eq!(fleet.hash_board(refilling, 'B'), fleet.hash_board(0, 'B'));
+}
+
+/// Tablet 1 holds back an edit of a task whose move only archive 0 has. Its download causes a repair, which it cannot push
+/// before the edit. Its join causes a second request, which reaches the archive together with the end of the edit's upload.
+#[test]
+fn a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "ABC"]);
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    fleet.commit(3, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.meet_all();
+    // The archive's first urgent request is for this entry.
+    let shown = fleet.add(2, "A");
+    fleet.copy_entry(shown, 2, 1);
+    let dependency = fleet.add(3, "A");
+    fleet.copy_entry(dependency, 3, 2);
+    let edited = fleet.commit(2, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    fleet.copy_entry(edited, 2, 1);
+    fleet.commit(3, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
+    fleet.run_meeting(3, 0, false);
+    fleet.change_replica_set(1, "C", "");
+    fleet.run_meeting(1, 0, false);
+    let status = fleet.get_status(1);
+    assert_eq!((status.repair_count, status.unarchived_count), (1, 0));
+}
+
+/// The join of tablet 2 causes a second round, whose response defers the repairs that the tablet's upload has caused.
+#[test]
+fn the_repairs_that_a_second_round_defers_arrive_in_the_same_meeting() {
+    let mut fleet = Fleet::new(&["ABCD", "ABC", "B", "*"]);
+    let [source, first, second] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
+    let items: Vec<String> = (0..4_000).map(|index| format!("task-{index}")).collect();
+    fleet
+        .commit(0, items.iter().map(|item| json!({"op": "create", "board": source, "item": item})).collect());
+    fleet.meet_all();
+    let dependency = fleet.add(1, "A");
+    let [_, conflicting] = [(0, first), (1, second)].map(|(device, to)| {
+        fleet.now.wall_s += 10;
+        let create_move = |item| json!({"op": "move", "board": source, "item": item, "to": to});
+        fleet.commit(device, items.iter().map(create_move).collect())
+    });
+    fleet.run_meeting(0, 3, false);
+    fleet.copy_entry(dependency, 1, 2);
+    fleet.copy_entry(conflicting, 1, 3);
+    fleet.tuning =
+        Tuning { min_long_span: 0, max_undivided_repair_count: 1, max_push_count: 1, ..fleet.tuning };
+    fleet.restart(3);
+    fleet.change_replica_set(2, "D", "");
+    fleet.run_meeting(2, 3, false);
+    assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
 }

@@ -440,7 +440,8 @@ impl Fetch {
             }
             _ => {}
         }
-        if stream == ACTIVE {
+        // The meeting does not wait for the rest of a later round, so its response cannot replace the final check.
+        if stream == ACTIVE && !self.has_finished[URGENT] {
             self.final_check.record_response(before, channel);
         }
         let asked = round.asked.get_mut(&stream).expect("the round has made the request");

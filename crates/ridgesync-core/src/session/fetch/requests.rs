@@ -19,15 +19,18 @@ const MAX_LOST_TRANSFER_COUNT: u32 = 2;
 /// The next request on the urgent `stream`, if the peer has anything to add to it.
 pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, .. }, peer, round, .. } = *situation;
-    if state.is_archive {
-        let inventory = peer.inventory.as_ref().filter(|_| stream == CUSTODY && round.is_due(stream))?;
-        let shown = inventory.stored.difference(&inventory.archived).intersection(&peer.visible);
-        return request_entries(shown.difference(&state.whole), u64::MAX);
-    }
-    let has_snapshots = situation.has_active_response() && !situation.is_open(SNAPSHOTS);
     let keep_if_new = |request: &Request| {
         round.count_requests(stream) < MAX_REQUEST_COUNT && round.get_request(stream) != Some(request)
     };
+    if state.is_archive {
+        let inventory = peer.inventory.as_ref().filter(|_| stream == CUSTODY)?;
+        let shown = inventory.stored.difference(&inventory.archived).intersection(&peer.visible);
+        // A response on the peer's boards waits only for an open request, and the next round starts one poll too late for that.
+        let has_news = round.news_count != peer.news_count;
+        return request_entries(shown.difference(&state.whole), u64::MAX)
+            .filter(|request| round.is_due(stream) || (has_news && keep_if_new(request)));
+    }
+    let has_snapshots = situation.has_active_response() && !situation.is_open(SNAPSHOTS);
     match stream {
         ACTIVE if round.is_check_due || is_active_request_due(situation) => {
             Some(request_active_boards(situation, &state.active))
