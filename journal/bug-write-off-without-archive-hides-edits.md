@@ -8,6 +8,8 @@
 
 **Fix.** A tablet that knows of no archive repairs an orphan with a birth, if that has only edits or the tablet stores the path of its task. It restores the values that its log has. It writes no substitute, since its log need not be complete.
 
-**Test.** `write_off_without_archive_hides_edits`.
+**Left.** An item of 0.3.0 has no birth, so such edits of it stay hidden.
+
+**Test.** `write_off_without_archive_hides_edits`, and the expected failure `write_off_without_archive_hides_upgraded_edits`.
 
 **Cost.** Not measured.
