@@ -563,3 +563,5 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [live-peer-gets-no-second-copy](bug-live-peer-gets-no-second-copy.md) | A peer in one long live session was never offered a second copy |
 | [reset-clock-counts-as-import](bug-reset-clock-counts-as-import.md) | A write from a clock that was reset to 1970 counted as an import |
 | [follower-waits-for-silent-uplink](bug-follower-waits-for-silent-uplink.md) | A follower left its relay data to a served leader whose uplink was silent |
+| [mirror-outage-loses-commits](bug-mirror-outage-loses-commits.md) | A recovery took a short, unreadable mirror as empty |
+| [restart-freezes-board-mirror](bug-restart-freezes-board-mirror.md) | After a failed rewrite, the board mirror got no updates |

@@ -6,7 +6,7 @@
 
 **Cause.** A page counts as bad only if most of its file is readable, so a file of one or two pages seemed to have an outage.
 
-**Fix.** For such a file, `identity.pem` must be readable instead.
+**Fix.** For such a file, `identity.pem` must be readable instead. A recovery from damage [does not rely on that](bug-mirror-outage-loses-commits.md).
 
 **Test.** `bad_sector_in_small_mirror_blocks_meetings`.
 

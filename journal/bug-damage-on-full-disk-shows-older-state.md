@@ -16,4 +16,6 @@ The first fix removed all growth and appended no more. In random runs of writes,
 
 **Open.** An update also has the tablet's own changes since the last one. If it does not fit, the tablet shows the received data anyway. A rebuild then lacks that, and hides the own transactions that follow it. Refusing the data instead would stop a full tablet's downloads, and was not tried.
 
+**Failed attempt.** Releasing the reserve when an append to the board mirror does not fit broke the set-up of `full_tablets_never_resume_session` in 16 of 48 runs. Without it, 96 of 96 pass.
+
 **Test.** `damage_on_full_disk_shows_older_state` and `damage_after_refused_write_shows_older_state`. `board_mirror_lacks_space_for_received_data` is an expected failure.

@@ -127,7 +127,8 @@ impl BoardMirror {
         std::mem::take(&mut self.is_rewrite_due)
     }
 
-    /// Writes the file anew if it does not hold `view`, has been removed, or has grown too long.
+    /// Writes the file anew if it does not hold `view`, has been removed, or has grown too long. If that fails,
+    /// continues the file from its last state.
     pub(crate) fn maintain_file(&mut self, view: &View) {
         if view.is_archive() {
             return;
@@ -143,6 +144,10 @@ impl BoardMirror {
             && let Err(error) = self.rewrite_file(view)
         {
             tracing::warn!(%error, "cannot replace the board mirror; each maintenance tries again");
+            if self.content.is_none() {
+                self.content = self.open_earlier_content(view);
+                self.append_update(view, false);
+            }
         }
     }
 

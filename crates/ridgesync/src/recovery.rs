@@ -20,7 +20,7 @@ use crate::loss_marker::{read_omitted_boards, set_loss_marker};
 use crate::mirroring::MirrorContents;
 use crate::store::{
     DamagedStore, DirectoryLock, MIRROR_FILE_NAME, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror,
-    is_space_error, read_mirror,
+    is_space_error, read_mirror, read_mirror_for_recovery,
 };
 use crate::{DiskStore, Error, Result, read_device_info};
 
@@ -70,7 +70,7 @@ pub(crate) fn open_or_recover(
     let salvage_path = lock.path.join(SALVAGE_DIRECTORY_NAME);
     let cause = if salvage_path.try_exists().map_err(Error::for_path("look up", &salvage_path))? {
         "an earlier rebuild was interrupted".to_owned()
-    } else if !DiskStore::exists(&lock.path)? && !read_mirror(&lock.path)?.is_empty() {
+    } else if !DiskStore::exists(&lock.path)? && !read_mirror_for_recovery(&lock.path)?.is_empty() {
         "the database is missing".to_owned()
     } else {
         // A rebuild drops the trimmed entries, so one failed or wrong read does not start it.
@@ -155,7 +155,7 @@ pub(crate) fn rebuild_replica(
                 .add_rows(Table::Baselines, borrow_rows(&salvage_rows(&damaged_store, Table::Baselines)?))?;
         }
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
-        if config.is_archive && damaged_store.has_all_entries(&read_mirror(&lock.path)?) {
+        if config.is_archive && damaged_store.has_all_entries(&read_mirror_for_recovery(&lock.path)?) {
             recovery.omitted_boards = read_omitted_boards(&salvage_path);
         }
         Ok(recovery.finish()?)
@@ -388,7 +388,7 @@ impl Recovery {
         salvaged_requests: &Rows,
         now: Time,
     ) -> Result<Self, StoreError> {
-        let bytes = read_mirror(&store.directory_lock().path)?;
+        let bytes = read_mirror_for_recovery(&store.directory_lock().path)?;
         let mut mirror = MirrorContents::decode(&bytes);
         if config.is_archive {
             set_loss_marker(&store)?;

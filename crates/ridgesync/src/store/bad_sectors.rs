@@ -16,12 +16,14 @@ pub(super) fn has_bad_sectors(file: impl Read + Seek, length: u64) -> bool {
 }
 
 /// The content of the file, with zeros for its bad sectors. `None` if any other read fails.
-pub(super) fn read_intact_pages(path: &Path) -> Option<Vec<u8>> {
+/// With `allow_short_file`, each page that fails in a file of at most two pages counts as bad.
+pub(super) fn read_intact_pages(path: &Path, allow_short_file: bool) -> Option<Vec<u8>> {
     let mut file = File::open(path).ok()?;
     let length = file.metadata().ok()?.len();
     let (bad_pages, mut content) = (find_bad_pages(&file, length), vec![0; length as usize]);
     // Such a file cannot have mostly readable pages beside a bad one, so another file has to rule out an outage.
-    let is_short_and_bad = length <= 2 * PAGE_SIZE && has_bad_sector(path, path.parent()?);
+    let is_short_and_bad =
+        allow_short_file && length <= 2 * PAGE_SIZE && has_bad_sector(path, path.parent()?);
     for (page, bytes) in (0..).zip(content.chunks_mut(PAGE_SIZE as usize)) {
         if bad_pages.binary_search(&page).is_err() {
             let result = file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read_exact(bytes));

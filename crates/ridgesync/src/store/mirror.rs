@@ -71,6 +71,11 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> 
     read_intact_content(&data_directory.join(MIRROR_FILE_NAME))
 }
 
+/// Like [`read_mirror`], but fails unless most pages are readable, also for a short file: it can be the only copy.
+pub(crate) fn read_mirror_for_recovery(data_directory: &Path) -> Result<Vec<u8>, StoreError> {
+    read_content(&data_directory.join(MIRROR_FILE_NAME), false)
+}
+
 /// Appends and syncs all of the encoded `records`, or none. A store that has the mirror open must be dropped after a success.
 pub(crate) fn append_to_mirror(data_directory: &Path, records: &[u8]) -> io::Result<()> {
     let mut mirror = Mirror::open(data_directory)?;
@@ -80,9 +85,13 @@ pub(crate) fn append_to_mirror(data_directory: &Path, records: &[u8]) -> io::Res
 
 /// The content of `path` with zeros for its bad sectors. It is empty if the file is missing.
 pub(crate) fn read_intact_content(path: &Path) -> Result<Vec<u8>, StoreError> {
+    read_content(path, true)
+}
+
+fn read_content(path: &Path, allow_short_file: bool) -> Result<Vec<u8>, StoreError> {
     fs::read(path).or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => Ok(Vec::new()),
-        _ => read_intact_pages(path)
+        _ => read_intact_pages(path, allow_short_file)
             .ok_or_else(|| StoreError::Io(format!("cannot read {}: {error}", path.display()))),
     })
 }

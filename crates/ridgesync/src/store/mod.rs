@@ -37,7 +37,7 @@ pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{
     MIRROR_FILE_NAME, MirrorRecord, MirrorVerifier, append_to_mirror, decode_mirror, read_intact_content,
-    read_mirror,
+    read_mirror, read_mirror_for_recovery,
 };
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;

@@ -68,3 +68,27 @@ async fn a_damaged_or_long_board_mirror_is_written_anew() {
     fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
     assert_eq!(read_count(&fleet.start("a").await, board), Some(40));
 }
+
+#[tokio::test]
+async fn an_outdated_board_mirror_gets_updates_after_a_failed_rewrite() {
+    let fleet = Fleet::new();
+    let (author, node, board) = fleet.start_pair("author", "a").await;
+    node.shutdown().await.unwrap();
+    let path = fleet.get_path("a/board-mirror");
+    let outdated_content = fs::read(&path).unwrap();
+    let node = fleet.start("a").await;
+    commit_increments(&node, board, 1, 10).await;
+    node.shutdown().await.unwrap();
+    fs::write(&path, outdated_content).unwrap();
+    // A directory at the path of the temporary file fails each rewrite.
+    fs::create_dir(fleet.get_path("a/board-mirror.new")).unwrap();
+
+    let node = fleet.start("a").await;
+    commit_increments(&author, board, 3, 10).await;
+    sync_nodes(&node, &author).await;
+    assert_eq!(read_count(&node, board), Some(4));
+    node.shutdown().await.unwrap();
+    author.shutdown().await.unwrap();
+    fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
+    assert_eq!(read_count(&fleet.start("a").await, board), Some(4));
+}

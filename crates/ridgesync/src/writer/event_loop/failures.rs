@@ -6,6 +6,7 @@ use ridgesync_core::{BoardId, Delivery};
 use super::EventLoop;
 use crate::loss_marker::LossMarker;
 use crate::recovery::{rebuild_replica, remove_quarantine};
+use crate::store::read_mirror_for_recovery;
 use crate::writer::request::Reply;
 use crate::{Error, Result};
 
@@ -48,6 +49,10 @@ impl EventLoop {
         match *error {
             StoreError::Full => self.release_space(),
             StoreError::DamagedEntries(range) => {
+                // Own entries are dropped only if the mirror can restore them.
+                if range.writer.device() == self.config.device {
+                    read_mirror_for_recovery(&self.lock.path)?;
+                }
                 self.ingest(Delivery::Damaged(range))?;
                 self.flush()?;
                 self.needs_advance = true;
