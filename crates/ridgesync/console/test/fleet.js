@@ -11,10 +11,12 @@ import { createInterface } from "node:readline";
 const BINARY = process.env.RIDGESYNC_BINARY ?? "ridgesync";
 /** The device with this name is enrolled as an archive. */
 const ARCHIVE_NAME = "hq";
+/** A loopback address for this process alone. On 127.0.0.1, another process can take the ports of a stopped node. */
+const HOST = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
 
 export class Device {
-  api = "127.0.0.1:0";
-  listen = "127.0.0.1:0";
+  api = `${HOST}:0`;
+  listen = `${HOST}:0`;
   /** @type {import("node:child_process").ChildProcess | undefined} */
   #process;
 

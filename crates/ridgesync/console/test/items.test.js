@@ -70,6 +70,7 @@ test("a move and draw is one transaction, which a peer's console shows live", as
   await checkLayout(page, "board");
   await tapButton(findRow(page, "Ridge Road"), "Move");
   await page.getByLabel("Search: To board").fill("engine");
+  await page.locator("option:checked", { hasText: "Engine 12" }).waitFor({ state: "attached" });
   await page.getByLabel("Draw from board", { exact: true }).selectOption(cache);
   await page.getByLabel("Supply", { exact: true }).selectOption({ label: "Hose (count: 10)" });
   await page.getByLabel("Search: Draw from board").fill("no such board");
@@ -220,7 +221,9 @@ test("an added field has the chosen type, or else that of the board or of its va
   await submitForm(page);
   await findRow(page, "Pump").getByText("priority: 00412").waitFor();
 
+  const fieldsResponse = page.waitForResponse("**/fields?*");
   await tapButton(findRow(page, "Saw fuel"), "Edit");
+  await (await fieldsResponse).finished();
   for (const name of ["priority", "status", "shelf", "serial"]) await addField(name);
   await submitForm(page, { priority: "1.50", status: "7", shelf: "9", serial: "007" });
   const expected = { title: "Saw fuel", unit: "litres", priority: 1.5, status: "7", shelf: 9, serial: "007" };

@@ -172,6 +172,10 @@ test("Sync and the board list of Join say that their response was lost, and can 
   await interceptWrite(page, loseResponse);
   await tapButton(page, "Get its board list");
   await page.getByRole("dialog").getByText("The sync failed.").waitFor();
+  // Each reload replaces the checkboxes, and none follows that of a search.
+  await page.getByLabel("Division A").waitFor();
+  await page.getByLabel("Search: Board").fill("Camp");
+  await page.getByLabel("Division A").waitFor({ state: "detached" });
   await page.getByLabel("Camp cache").check();
   await submitForm(page);
   await findRow(page, "Hose").waitFor();
@@ -214,6 +218,8 @@ test("after a timeout, the next form first says what became of the earlier write
   device.pause();
   const dialog = await attemptForm(page);
   await dialog.getByText("may have been saved").waitFor();
+  // These texts shift the page when they appear, so a simultaneous tap would miss its button.
+  for (const text of ["This page may be out of date.", "Status unknown"]) await page.getByText(text).waitFor();
   await tapButton(dialog, "Close");
   await tapButton(page, "Draw");
   await dialog.getByText("An earlier change may have been saved: draw of 1 Hose").waitFor();
