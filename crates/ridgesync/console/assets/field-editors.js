@@ -91,10 +91,13 @@ export class FieldEditors {
   /** @param {string} board @param {string[]} reservedNames The fields that other controls of the form edit. */
   constructor(board, reservedNames = []) {
     this.#reservedNames = reservedNames;
+    // The type of a new field depends on `#boardSamples`.
+    this.#newName.input.disabled = true;
     listFields(board)
       .catch(() => [])
       .then((fields) => {
         for (const { name, values, is_counter } of fields) if (!is_counter) this.#boardSamples.set(name, values[0]);
+        this.#newName.input.disabled = false;
       });
     const addButton = createButton("Add field", () => this.#addNewField());
     this.#newName.input.onkeydown = (event) => {

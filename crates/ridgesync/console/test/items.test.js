@@ -221,9 +221,10 @@ test("an added field has the chosen type, or else that of the board or of its va
   await submitForm(page);
   await findRow(page, "Pump").getByText("priority: 00412").waitFor();
 
-  const fieldsResponse = page.waitForResponse("**/fields?*");
+  device.pause();
   await tapButton(findRow(page, "Saw fuel"), "Edit");
-  await (await fieldsResponse).finished();
+  assert.ok(await page.getByRole("dialog").getByLabel("New field").isDisabled());
+  device.resume();
   for (const name of ["priority", "status", "shelf", "serial"]) await addField(name);
   await submitForm(page, { priority: "1.50", status: "7", shelf: "9", serial: "007" });
   const expected = { title: "Saw fuel", unit: "litres", priority: 1.5, status: "7", shelf: 9, serial: "007" };
