@@ -286,6 +286,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [console-edit-stops-at-left-board](bug-console-edit-stops-at-left-board.md) | Edit did not follow a task from a board that was closed or left |
 | [console-saves-draw-after-not-saved](bug-console-saves-draw-after-not-saved.md) | The console said "Not saved", and then saved that draw |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
+| [slow-node-changes-field-type](bug-slow-node-changes-field-type.md) | On a slow node, the console saved a new field with the wrong type |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [create-listed-as-lost-move](bug-create-listed-as-lost-move.md) | A concurrent create was listed as a lost move |
