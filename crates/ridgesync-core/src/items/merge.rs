@@ -40,9 +40,20 @@ impl<'a> SlotData<'a> {
                 self.relocate(board, None, locations[0].stamp, is_stated)
             }
             Effect::Repair { content, locations } => {
-                let earlier_keys = self.locations.clone();
-                let has_changed = self.merge_repaired_locations(board, locations);
-                let has_reopened = self.reopen_displaced_keys(board, &earlier_keys);
+                // A settled mark has a slice on its board. Releases before 0.5 write none, and also repeat old marks without
+                // such a slice, although a later move may have taken the task back there.
+                let mut unreached_keys = self.locations.clone();
+                unreached_keys.retain(|key| {
+                    locations.iter().any(|mark| mark.board == key.board && !mark.is_settled)
+                        && Location::list_settled(locations).any(|mark| mark.board == key.board)
+                });
+                let admit_mark = |mark: &Location| Location {
+                    is_superseded: mark.is_superseded && !mark.displaces_any(board, &unreached_keys),
+                    ..*mark
+                };
+                let admitted: SmallVec<[Location; 4]> = locations.iter().map(admit_mark).collect();
+                let has_changed = self.merge_repaired_locations(board, &admitted);
+                let has_reopened = self.reopen_displaced_keys(board, &unreached_keys);
                 self.end_repaired_compression(board, content, locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
@@ -226,15 +237,11 @@ impl<'a> SlotData<'a> {
         has_changed
     }
 
-    /// Opens each mark that has replaced a higher, open key among `earlier_keys`, and returns whether there was any. A repair
-    /// of a release before 0.5 repeats old marks without a slice on their boards, where that key's move may still show the task.
+    /// Opens each mark that stands for an open key among `earlier_keys`, and returns whether there was any.
     fn reopen_displaced_keys(&mut self, board: BoardId, earlier_keys: &[Location]) -> bool {
         let mut has_reopened = false;
         for mark in self.locations.iter_mut().filter(|key| key.is_superseded) {
-            let is_displaced = |key: &Location| {
-                key.board == mark.board && key.stamp > mark.stamp && key.is_open_elsewhere(board)
-            };
-            if earlier_keys.iter().any(is_displaced) {
+            if mark.displaces_any(board, earlier_keys) {
                 (mark.is_settled, has_reopened) = (false, true);
             }
         }
@@ -359,6 +366,13 @@ impl Location {
         let link = locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some());
         let losers = locations.iter().filter(move |key| Some(key.rank()) < link);
         losers.map(|key| Self { is_settled: true, ..*key })
+    }
+
+    /// Whether settling this mark would unlink a later move: one of `keys`, of the slot on `board`, is open for the mark's
+    /// board, and is higher or stands for a higher key itself.
+    fn displaces_any(&self, board: BoardId, keys: &[Self]) -> bool {
+        let mut open_keys = keys.iter().filter(|key| key.board == self.board && key.is_open_elsewhere(board));
+        open_keys.any(|key| key.stamp > self.stamp || key.is_superseded)
     }
 
     /// Whether a repair of the slot on `board` must reach another board for this key.

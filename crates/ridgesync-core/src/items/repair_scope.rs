@@ -152,8 +152,12 @@ impl<'a> RepairScope<'a> {
             }
         }
         for key in self.list_lost_keys(winner, |board| targets.contains(board)) {
-            joined
-                .merge_locations(&[Location { is_superseded: true, ..Location::new(key.board, key.stamp) }]);
+            joined.merge_locations(&[Location {
+                is_superseded: true,
+                is_settled: winner.board.is_some(),
+                is_unreported: false,
+                ..key
+            }]);
         }
         (targets, joined.locations)
     }
