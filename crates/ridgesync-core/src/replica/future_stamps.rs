@@ -23,7 +23,8 @@ const UNBOUNDED: Stamp = Stamp(u64::MAX);
 pub(super) struct FutureStamps {
     all: StampBounds,
     beyond_repairs: Option<UnrepairedBounds>,
-    /// The hashes of the targets and stamps of this run's recent writes without a `request_id`, which are no retries.
+    /// The hashes of the targets and stamps of this run's recent writes that have no marker. A later marker follows
+    /// the next commit, so no write-back can tie with that commit.
     own_writes: HashSet<u64>,
 }
 
@@ -58,6 +59,10 @@ impl FutureStamps {
             self.own_writes.clear();
         }
         self.own_writes.extend(writes.iter().map(|(target, version)| compute_hash(&(target, version.stamp))));
+    }
+
+    pub fn clear_own_writes(&mut self) {
+        self.own_writes.clear();
     }
 
     pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {

@@ -1,6 +1,7 @@
 //! What local clients change: boards, the replica set and transactions.
 
 use super::future_stamps::FutureStamps;
+use super::write_backs::may_tie_with_write_back;
 use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
@@ -196,7 +197,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         request_id: Option<&str>,
         now: Time,
-        build: impl FnOnce(&State, Stamp, &FutureStamps) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
+        build: impl Fn(&State, Stamp, &FutureStamps) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
     ) -> Result<Dot, ReplicaError> {
         if let Some(request_id) = request_id {
             match self.find_request(request_id)? {
@@ -212,6 +213,10 @@ impl<S: Store> Replica<S> {
         let mut clock = self.state.counters.clock;
         let mut stamp = clock.issue_stamp(now.wall_s);
         let mut slices = build(&self.state, stamp, &self.future_stamps)?;
+        if may_tie_with_write_back(&self.state, stamp, &slices) {
+            stamp = clock.issue_successor();
+            slices = build(&self.state, stamp, &self.future_stamps)?;
+        }
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             stamp = replica.prepare_write_back(stamp, &mut slices, request_id.is_some())?;

@@ -58,6 +58,7 @@ impl<S: Store> Replica<S> {
                 {
                     let marker = self.append_compensation(hash, Vec::new(), &copies, now)?;
                     self.record_retry_markers(std::iter::once(marker))?;
+                    self.future_stamps.clear_own_writes();
                 }
             }
         }

@@ -6,16 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use smallvec::SmallVec;
-
 use super::Replica;
 use crate::delivery::Download;
 use crate::entry::RequestHash;
-use crate::items::{Amount, Effect, SliceOperation, add_wall_time, parse_slice};
+use crate::items::add_wall_time;
 use crate::state::Event;
 use crate::store::{Store, StoreError};
-use crate::writes::Slices;
-use crate::{Dot, DotSet, EntryRef, Stamp, Time};
+use crate::writes::{
+    Slices, WriteTarget, build_compensations, hash_additions, is_same_compensation, list_created_items,
+};
+use crate::{BoardSet, Dot, DotSet, Entry, Stamp, Time, WriterId};
 
 impl<S: Store> Replica<S> {
     /// Compensates the repeated requests among the returned entries that have become visible. Returns whether any had.
@@ -30,27 +30,32 @@ impl<S: Store> Replica<S> {
             returned_hashes.extend(entry.request_hash().map(|hash| hash.0))
         })?;
         // Entries with one hash and different additions are no copies of one request.
-        let mut copies = BTreeMap::<(u64, Slices), Vec<(Dot, Stamp)>>::new();
+        let mut requests = BTreeMap::<(u64, u64), Vec<Entry>>::new();
         self.store.scan_dots(&state.select_own_dots(&state.whole), &mut |entry| {
             let Some(RequestHash(hash)) = entry.request_hash() else { return };
             stored_hashes.insert(hash);
             if returned_hashes.contains(&hash) && state.visible.contains(entry.dot) {
-                copies.entry((hash, negate_additions(entry))).or_default().push((entry.dot, entry.stamp));
+                requests.entry((hash, hash_additions(entry))).or_default().push(entry.to_entry());
             }
         })?;
-        let last_missing = state.select_own_dots(&state.archived).difference(&state.whole).last_dots().max();
+        requests.retain(|_, entries| entries.len() > 1);
+        let creators = if requests.is_empty() { BTreeMap::new() } else { self.collect_own_creators()? };
         let mut checked = returned.clone();
-        for ((hash, slices), copies) in copies.into_iter().filter(|((_, slices), _)| !slices.is_empty()) {
-            // If every copy is from a lost disk, a later entry of that disk may be their compensation.
-            if copies.len() > 1
-                && copies.iter().all(|(dot, _)| returned.contains(*dot) && Some(*dot) < last_missing)
-            {
-                checked = checked.difference(&copies.iter().map(|(dot, _)| *dot).collect());
-                continue;
-            }
-            let hashes = (1..copies.len()).map(|index| RequestHash(hash).derive_hash(index as u64));
-            for hash in hashes.filter(|hash| stored_hashes.insert(hash.0)) {
-                self.append_compensation(hash, slices.clone(), &copies, now)?;
+        for ((hash, _), mut entries) in requests {
+            entries.sort_by_key(|entry| (entry.stamp, entry.dot));
+            let copies = Vec::from_iter(entries.iter().map(|entry| (entry.dot, entry.stamp)));
+            let dots = DotSet::from_iter(entries.iter().map(|entry| entry.dot));
+            let compensations = build_compensations(RequestHash(hash), &entries, &stored_hashes, |supply| {
+                creators.get(supply).is_some_and(|writers| writers != &[entries[0].dot.writer])
+            });
+            for (hash, slices) in compensations {
+                // If every copy is from a lost disk, a later entry of that disk may be their compensation.
+                if dots.is_subset(&returned) && self.may_lack_compensation(&dots, &slices)? {
+                    checked = checked.difference(&dots);
+                } else {
+                    stored_hashes.insert(hash.0);
+                    self.append_compensation(hash, slices, &copies, now)?;
+                }
             }
         }
         self.mark_retries(&returned_hashes, &stored_hashes, now)?;
@@ -59,6 +64,35 @@ impl<S: Store> Replica<S> {
         } else {
             self.record(Event::RequestsChecked(checked)).map(|()| true)
         }
+    }
+
+    /// For each item that this device has created, the writers of those creates.
+    fn collect_own_creators(&self) -> Result<BTreeMap<WriteTarget, Vec<WriterId>>, StoreError> {
+        let mut creators = BTreeMap::<_, Vec<_>>::new();
+        self.store.scan_dots(&self.state.select_own_dots(&self.state.visible), &mut |entry| {
+            for item in list_created_items(entry) {
+                creators.entry(item).or_default().push(entry.dot.writer);
+            }
+        })?;
+        Ok(creators)
+    }
+
+    /// Whether an archived own entry after `copies` may have the `slices` of their compensation, and is not whole here.
+    fn may_lack_compensation(&self, copies: &DotSet, slices: &Slices) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let mut candidates = state.select_own_dots(&state.archived).difference(&state.whole);
+        for (board, compensation) in slices {
+            let covered = state.coverage.find_covered(&BoardSet::from_iter([*board]), &state.whole);
+            let mut matches = Vec::new();
+            self.store.scan_dots(&candidates, &mut |entry| {
+                let is_match = entry
+                    .slices()
+                    .any(|(other, slice)| other == *board && is_same_compensation(slice, compensation));
+                matches.extend(is_match.then_some(entry.dot));
+            })?;
+            candidates = candidates.difference(&covered).union(&DotSet::from_iter(matches));
+        }
+        Ok(copies.last_dots().max() < candidates.last_dots().max())
     }
 
     /// The entry follows `copies`, also if this device has never shown their boards.
@@ -78,23 +112,4 @@ impl<S: Store> Replica<S> {
         add_wall_time(&mut slices, stamp, now.wall_s);
         self.append_entry(stamp, Some(hash), &slices)
     }
-}
-
-/// The slices that cancel the additions of `entry`.
-pub(super) fn negate_additions(entry: EntryRef<'_>) -> Slices {
-    let negate_slice = |(board, slice)| {
-        let mut negation = Vec::new();
-        for operation in parse_slice(slice) {
-            if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } = &operation.effect
-                && !deltas.is_empty()
-            {
-                let deltas =
-                    deltas.iter().map(|delta| Amount { value: delta.value.saturating_neg(), ..*delta });
-                let effect = Effect::Update { fields: SmallVec::new(), deltas: deltas.collect() };
-                SliceOperation { stated_count: None, time: None, effect, ..operation }.write(&mut negation);
-            }
-        }
-        (!negation.is_empty()).then_some((board, negation))
-    };
-    entry.slices().filter_map(negate_slice).collect()
 }

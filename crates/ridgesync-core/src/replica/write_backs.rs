@@ -6,14 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use super::repeated_requests::negate_additions;
 use crate::delivery::Download;
-use crate::items::{SliceOperation, WriteTime, parse_slice};
+use crate::items::{Effect, SliceOperation, WriteTime, parse_slice};
 use crate::serialization::compute_hash;
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
-use crate::writes::{Overwrite, Retries, Slices, WRITE_BACK_HASH, list_new_writes};
-use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, Time};
+use crate::writes::{
+    Overwrite, Retries, Slices, WRITE_BACK_HASH, WriteTarget, hash_additions, list_new_writes,
+};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Records what the `slices` of a request are about to overwrite, if the device may already show its first commit.
@@ -28,8 +29,7 @@ impl<S: Store> Replica<S> {
     ) -> Result<Stamp, StoreError> {
         let list_writes = || list_new_writes(stamp, slices.iter().map(|(board, slice)| (*board, &slice[..])));
         if !has_request_id || knows_shown_requests(&self.state) {
-            // Directly after a restore, any request may be a retry that an archive writes back.
-            if !has_request_id && stamp.seconds() > self.wall_s {
+            if stamp.seconds() > self.wall_s {
                 self.future_stamps.add_own_writes(&list_writes());
             }
             return Ok(stamp);
@@ -79,7 +79,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Each group of several visible entries of `device` that have one request hash, equal values and equal additions. A
-    /// group is ascending by stamp.
+    /// group starts with the first commit.
     pub(super) fn group_repeated_requests(
         &self,
         device: DeviceId,
@@ -91,18 +91,68 @@ impl<S: Store> Replica<S> {
             }
         })?;
         let repeated: DotSet = dots.into_values().filter(|dots| dots.len() > 1).flatten().collect();
-        let mut requests = BTreeMap::<_, Vec<Entry>>::new();
+        let mut requests = BTreeMap::<u64, Vec<([u64; 2], Vec<Entry>)>>::new();
         self.store.scan_dots(&repeated, &mut |entry| {
             let Some(hash) = entry.request_hash() else { return };
-            let writes = list_new_writes(entry.stamp, entry.slices());
-            let values =
-                writes.iter().filter_map(|(target, version)| Some((target.get_name()?, &version.value)));
-            let content_hash = compute_hash(&(BTreeSet::from_iter(values), negate_additions(entry)));
-            requests.entry((hash.0, content_hash)).or_default().push(entry.to_entry());
+            let (groups, hashes) = (requests.entry(hash.0).or_default(), compute_content_hashes(entry));
+            match groups.iter_mut().find(|(other, _)| other[0] == hashes[0] || other[1] == hashes[1]) {
+                Some((_, entries)) => entries.push(entry.to_entry()),
+                None => groups.push((hashes, vec![entry.to_entry()])),
+            }
         })?;
-        requests.values_mut().for_each(|entries| entries.sort_by_key(|entry| (entry.stamp, entry.dot)));
-        Ok(requests.into_values().filter(|entries| entries.len() > 1))
+        let groups = requests.into_values().flatten().filter(|(_, entries)| entries.len() > 1);
+        Ok(groups.map(|(_, entries)| sort_copies(entries)))
     }
+}
+
+/// Two hashes of the values and additions of `entry`. The first ignores the boards of tasks, which can have moved between two
+/// copies of a request. The second ignores the kinds of the items, which can have been replaced.
+fn compute_content_hashes(entry: EntryRef<'_>) -> [u64; 2] {
+    let (writes, additions) = (list_new_writes(entry.stamp, entry.slices()), hash_additions(entry));
+    let values = BTreeSet::from_iter(
+        writes.iter().filter_map(|(target, version)| Some((target.get_name()?, &version.value))),
+    );
+    let boardless = BTreeSet::from_iter(values.iter().map(|((id, _, field), value)| (id, field, value)));
+    let boards = Vec::from_iter(entry.slices().map(|(board, slice)| {
+        (board, BTreeSet::from_iter(parse_slice(slice).map(|operation| operation.item)))
+    }));
+    [compute_hash(&(&values, additions)), compute_hash(&(boardless, boards, additions))]
+}
+
+/// Sorts the copies of a request by the stamps of their writes, if all have the same targets and those agree on the order.
+/// Otherwise the entries' stamps decide, which a future stamp on any other item can have raised.
+fn sort_copies(mut entries: Vec<Entry>) -> Vec<Entry> {
+    let collect_stamps = |entry: &Entry| -> BTreeMap<WriteTarget, Stamp> {
+        let writes = list_new_writes(entry.stamp, entry.as_ref().slices()).into_iter();
+        writes
+            .filter(|(target, _)| target.get_name().is_some())
+            .map(|(target, version)| (target, version.stamp))
+            .collect()
+    };
+    entries.sort_by_key(|entry| (entry.stamp, entry.dot));
+    let mut stamps = Vec::from_iter(entries.iter().map(collect_stamps));
+    stamps.sort();
+    if stamps.is_sorted_by(|earlier, later| {
+        earlier.keys().eq(later.keys()) && earlier.iter().all(|(target, stamp)| *stamp < later[target])
+    }) {
+        entries.sort_by_cached_key(collect_stamps);
+    }
+    entries
+}
+
+/// Whether `slices` delete a task whose location a write-back can replace with `stamp`. That would beat the delete.
+pub(super) fn may_tie_with_write_back(state: &State, stamp: Stamp, slices: &Slices) -> bool {
+    stamp.counter() > 0
+        && slices.iter().any(|(board, slice)| {
+            let deletes = parse_slice(slice).filter(|operation| {
+                matches!(operation.effect, Effect::Delete { .. } | Effect::Repair { .. })
+            });
+            deletes
+                .filter_map(|delete| {
+                    state.boards.get(board)?.get_slot_by_key(delete.key())?.parse().location()
+                })
+                .any(|location| location.stamp.get_write_back_stamp() == stamp)
+        })
 }
 
 fn knows_shown_requests(state: &State) -> bool {

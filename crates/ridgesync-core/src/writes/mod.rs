@@ -1,5 +1,6 @@
 //! The last-writer-wins writes of slices and slots, in an owned form that can be compared and stored.
 
+mod compensations;
 mod item_log;
 mod retries;
 mod retry_log;
@@ -9,6 +10,7 @@ use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::compensations::{build_compensations, hash_additions, is_same_compensation};
 pub(crate) use self::retries::Retries;
 pub(crate) use self::retry_log::RetryLog;
 use crate::entry::RequestHash;
@@ -17,7 +19,7 @@ use crate::items::{
     StampedField, ValueRef, parse_slice,
 };
 use crate::serialization::serialize;
-use crate::{BoardId, Stamp};
+use crate::{BoardId, EntryRef, Stamp};
 
 /// The request hash of every write-back.
 pub(crate) const WRITE_BACK_HASH: RequestHash = RequestHash(1);
@@ -50,6 +52,9 @@ pub(crate) enum WrittenValue {
     Location(Option<BoardId>),
 }
 
+/// The id, the board and the field of a [`WriteTarget`].
+pub(crate) type TargetName<'a> = (&'a [u8], Option<BoardId>, Option<&'a [u8]>);
+
 pub(crate) type Write = (WriteTarget, Version);
 
 /// A write of a local commit, and the version that the device showed before it.
@@ -68,10 +73,10 @@ impl WriteTarget {
     }
 
     /// What a request names, which lacks the birth. `None` for the fingerprints that the engine adds to a closing.
-    pub fn get_name(&self) -> Option<impl Ord + Serialize> {
+    pub fn get_name(&self) -> Option<TargetName<'_>> {
         let is_fingerprint =
             self.id.is_empty() && self.field.as_deref().is_some_and(BoardUpdate::is_fingerprint_field);
-        (!is_fingerprint).then_some((&self.id, self.board, &self.field))
+        (!is_fingerprint).then_some((&self.id, self.board, self.field.as_deref()))
     }
 
     fn get_key(&self) -> ItemKey<'_> {
@@ -135,6 +140,14 @@ pub(crate) fn list_new_writes<'a>(
     writes.sort_unstable();
     writes.dedup();
     writes
+}
+
+/// The locations of the items that `entry` creates.
+pub(crate) fn list_created_items(entry: EntryRef<'_>) -> impl Iterator<Item = WriteTarget> {
+    entry.slices().flat_map(|(board, slice)| {
+        let creates = parse_slice(slice).filter(|other| matches!(other.effect, Effect::Create { .. }));
+        creates.map(move |create| WriteTarget::new(board, create.key(), None))
+    })
 }
 
 impl<'a> SliceOperation<'a> {

@@ -109,6 +109,9 @@ impl Retries {
             }
             values.extend((replaced.value != written.value).then_some((target, &replaced.value)));
         }
+        if values.values().any(|value| **value == WrittenValue::Location(None)) {
+            return None;
+        }
         build_write_back(
             entry.as_ref(),
             |target| values.get(target).copied(),

@@ -2,15 +2,15 @@
 //!
 //! The writes of retries and of write-backs are *void*. A target needs a write-back while a void write wins with another
 //! value than the latest write that is not void. So a write-back that has beaten a late edit is itself written back.
-//! No write-back deletes an item: a user who has seen it may have edited it, or deleted its other copy.
+//! No write-back deletes an item that a retry has kept or created: a user may have edited it, or deleted its other copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::item_log::{ItemLog, LoggedVersion};
 use super::write_back::{build_write_back, is_id_free};
-use super::{Slices, WRITE_BACK_HASH, Write, WriteTarget, WrittenValue, list_new_writes};
-use crate::items::{Birth, BoardMap, Effect, find_wall_s, parse_slice};
-use crate::{Dot, Entry, EntryRef, Stamp};
+use super::{Slices, WRITE_BACK_HASH, Write, WriteTarget, WrittenValue, list_created_items, list_new_writes};
+use crate::items::{Birth, BoardMap, ItemKey, find_wall_s, parse_slice};
+use crate::{BoardId, Dot, Entry, EntryRef, Stamp};
 
 /// The marked retries, and the other writes to their targets.
 #[derive(Debug, Default)]
@@ -52,12 +52,7 @@ impl RetryLog {
             let log = self.items.entry(target.id.clone()).or_default().entry(target.to_item()).or_default();
             log.versions.entry(target.field.clone()).or_default();
         }
-        let mut created_items = Vec::new();
-        for (board, slice) in retry.as_ref().slices() {
-            let creates = parse_slice(slice).filter(|other| matches!(other.effect, Effect::Create { .. }));
-            created_items.extend(creates.map(|create| WriteTarget::new(board, create.key(), None)));
-        }
-        let has_new_item = created_items.iter().any(|item| !first_stamps.contains_key(item));
+        let has_new_item = list_created_items(retry.as_ref()).any(|item| !first_stamps.contains_key(&item));
         let [first_s, retry_s] = [first, retry].map(|entry| find_wall_s(entry.as_ref()));
         self.retries.push(Retry {
             dot: retry.dot,
@@ -101,7 +96,6 @@ impl RetryLog {
         boards: &BoardMap,
         mut select_outside_past: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
     ) -> Result<Vec<Slices>, E> {
-        let mut write_backs = Vec::new();
         let targets = BTreeSet::from_iter(
             self.retries.iter().flat_map(|retry| &retry.writes).map(|(target, _)| target),
         );
@@ -109,16 +103,43 @@ impl RetryLog {
             .into_iter()
             .filter_map(|target| Some((target, self.find_void_winners(target)?)))
             .collect();
+        let mut groups = Vec::new();
         for group in self.group_retries(&winners) {
-            let corrections =
-                self.find_corrections(&group, &winners).filter(|corrections| !corrections.is_empty());
-            if let Some(slices) = corrections.and_then(|corrections| self.build_slices(boards, &corrections))
+            if let Some(corrections) = self.find_corrections(&group, &winners)
+                && !corrections.is_empty()
                 && self.is_safe_to_undo(group, &mut select_outside_past)?
             {
-                write_backs.extend(slices);
+                groups.push(corrections);
             }
         }
+        let mut write_backs = self.retain_buildable_groups(boards, &mut groups);
+        // A write that has lost only to a write-back must win, also if the retries stay.
+        let mut remaining = Corrections::new();
+        for (&target, (_, latest)) in &winners {
+            if latest.is_some_and(|version| self.beats_retries(target, version)) {
+                self.add_correction(&mut remaining, target, &winners);
+            }
+        }
+        remaining.retain(|target, _| !groups.iter().any(|corrections| corrections.contains_key(target)));
+        write_backs.extend(self.build_slices(&remaining, |_, _| true).into_iter().flatten());
         Ok(write_backs)
+    }
+
+    /// Removes the `groups` that have no write-backs, and returns those of the others. A group may take an id that another frees.
+    fn retain_buildable_groups(&self, boards: &BoardMap, groups: &mut Vec<Corrections<'_>>) -> Vec<Slices> {
+        loop {
+            let corrected = BTreeSet::from_iter(groups.iter().flat_map(Corrections::keys).cloned());
+            let (group_count, mut write_backs) = (groups.len(), Vec::new());
+            groups.retain(|corrections| {
+                let slices = self.build_slices(corrections, |key, origin| {
+                    is_id_free(boards, key, origin, |other| corrected.contains(other))
+                });
+                slices.map(|slices| write_backs.extend(slices)).is_some()
+            });
+            if groups.len() == group_count {
+                return write_backs;
+            }
+        }
     }
 
     fn get_log(&self, target: &WriteTarget) -> &ItemLog {
@@ -127,6 +148,26 @@ impl RetryLog {
 
     fn is_void(&self, version: &LoggedVersion) -> bool {
         version.entry.is_some_and(|(dot, _)| self.void_entries.contains_key(&dot))
+    }
+
+    fn is_write_back(&self, version: &LoggedVersion) -> bool {
+        let entry = version.entry.and_then(|(dot, _)| self.void_entries.get(&dot));
+        entry.is_some_and(|entry| entry.as_ref().request_hash() == Some(WRITE_BACK_HASH))
+    }
+
+    /// Whether `version` is a write with a greater stamp than every retry has given `target`.
+    fn beats_retries(&self, target: &WriteTarget, version: &LoggedVersion) -> bool {
+        let versions = self.get_log(target).list_versions(target).rev();
+        let mut later = versions.take_while(|other| other.stamp >= version.stamp);
+        version.entry.is_some() && later.all(|other| !self.is_void(other) || self.is_write_back(other))
+    }
+
+    fn has_write_back(&self, retry: &Retry) -> bool {
+        retry.writes.iter().any(|(target, written)| {
+            let mut versions = self.get_log(target).list_versions(target);
+            versions
+                .any(|other| other.stamp == written.stamp.get_write_back_stamp() && self.is_write_back(other))
+        })
     }
 
     /// The void writes with the greatest stamp of `target`, if there are any, and the latest version that is neither void
@@ -181,29 +222,48 @@ impl RetryLog {
         groups.into_iter().map(|(_, retries)| retries).collect()
     }
 
-    /// Returns `None` if an expected value is unknown, or if a retry of `group` has created an item.
+    /// Returns `None` if a target cannot be corrected, or if a retry of `group` has created an item.
     fn find_corrections<'a>(&self, group: &[&Retry], winners: &VoidWinners<'a>) -> Option<Corrections<'a>> {
         if group.iter().any(|retry| retry.has_new_item) {
             return None;
         }
         let mut corrections = Corrections::new();
         for (target, _) in group.iter().flat_map(|retry| &retry.writes) {
-            self.get_log(target).identifies_item(target).then_some(())?;
-            let Some((void, latest)) = winners.get(target) else { continue };
-            let expected = match (latest, &target.field) {
-                (Some(version), _) => version.value.as_ref()?,
-                (None, Some(_)) => WrittenValue::get_null(),
-                (None, None) => return None,
-            };
-            if let Some(write) = void.iter().find(|write| write.value.as_ref() != Some(expected)) {
-                corrections.insert(write.qualify_target(target), (write.entry?.0, expected));
-            }
+            self.add_correction(&mut corrections, target, winners)?;
         }
         Some(corrections)
     }
 
+    /// Adds the correction that `target` needs, if any. Returns `None` if the expected value is unknown, or is a delete that a
+    /// retry has beaten.
+    fn add_correction<'a>(
+        &self,
+        corrections: &mut Corrections<'a>,
+        target: &WriteTarget,
+        winners: &VoidWinners<'a>,
+    ) -> Option<()> {
+        self.get_log(target).identifies_item(target).then_some(())?;
+        let Some((void, latest)) = winners.get(target) else { return Some(()) };
+        let expected = match (latest, &target.field) {
+            (Some(version), _) => version.value.as_ref()?,
+            (None, Some(_)) => WrittenValue::get_null(),
+            (None, None) => return None,
+        };
+        if let Some(write) = void.iter().find(|write| write.value.as_ref() != Some(expected)) {
+            if *expected == WrittenValue::Location(None) && !self.beats_retries(target, (*latest)?) {
+                return None;
+            }
+            corrections.insert(write.qualify_target(target), (write.entry?.0, expected));
+        }
+        Some(())
+    }
+
     /// One write-back for each entry of `corrections`, the latest entry's first.
-    fn build_slices(&self, boards: &BoardMap, corrections: &Corrections<'_>) -> Option<Vec<Slices>> {
+    fn build_slices(
+        &self,
+        corrections: &Corrections<'_>,
+        can_return: impl Fn(ItemKey<'_>, BoardId) -> bool,
+    ) -> Option<Vec<Slices>> {
         let entries = corrections.values().map(|(dot, _)| (self.void_entries[dot].stamp, *dot));
         let build = |(_, dot): (Stamp, Dot)| {
             build_write_back(
@@ -211,7 +271,7 @@ impl RetryLog {
                 |target| {
                     corrections.get(target).filter(|(winner, _)| *winner == dot).map(|(_, value)| *value)
                 },
-                |key, origin| is_id_free(boards, key, origin, |other| corrections.contains_key(other)),
+                &can_return,
             )
         };
         let write_backs: Option<Vec<Slices>> =
@@ -246,8 +306,10 @@ impl RetryLog {
                     .map(|(target, _)| target)
                     .filter(|target| target.get_name().is_some());
                 let candidates = self.list_candidates(retry);
+                // A late concurrent write does not revoke the decision to undo a retry.
                 let is_plausible = targets.all(|target| retry.first_stamps.contains_key(target))
                     && (retry.is_clock_consistent
+                        || self.has_write_back(retry)
                         || is_followed_by_peers(retry.first, &candidates, &mut select)?);
                 let follows_none =
                     |outside: &BTreeSet<Dot>| candidates.iter().all(|(dot, _)| outside.contains(dot));

@@ -11,7 +11,7 @@ use crate::items::{
 use crate::{BoardId, EntryRef, Stamp};
 
 /// The slices that replace each write of `entry` for which `get_value` returns a value. Returns `None` if they are too
-/// long, if an item would be deleted, or if `can_return` refuses an item and its board.
+/// long, or if `can_return` refuses an item and its board.
 ///
 /// They keep each item's birth and restamp no other field, so every write that beats `entry` also beats them.
 pub(super) fn build_write_back<'a>(
@@ -27,7 +27,7 @@ pub(super) fn build_write_back<'a>(
             for (target, _) in &writes {
                 match (target.field.as_deref(), get_value(target)) {
                     (_, None) => {}
-                    (None, Some(WrittenValue::Location(location))) => origin = Some((*location)?),
+                    (None, Some(WrittenValue::Location(location))) => origin = Some(*location),
                     (name, Some(value)) => fields.push(Field { name: name?, value: value.parse_field()? }),
                 }
             }
@@ -35,7 +35,11 @@ pub(super) fn build_write_back<'a>(
             let effects = match origin {
                 None if fields.is_empty() => continue,
                 None => vec![(board, Effect::Update { fields, deltas: SmallVec::new() })],
-                Some(origin) if can_return(operation.key(), origin) => {
+                Some(None) => {
+                    let locations = smallvec![Location::new(None, stamp)];
+                    vec![(board, Effect::Repair { content: Content::default(), locations })]
+                }
+                Some(Some(origin)) if can_return(operation.key(), origin) => {
                     build_return(board, origin, &fields, stamp)
                 }
                 Some(_) => return None,

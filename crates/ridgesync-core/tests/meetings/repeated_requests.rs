@@ -697,20 +697,155 @@ fn a_copy_behind_a_stamp_is_the_first_commit_only_for_the_edits_that_follow_it()
     }
 }
 
-/// An expected failure: `journal/bug-write-back-beats-later-delete.md`.
 #[test]
-#[should_panic(expected = "the deleted task has returned")]
 fn a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive() {
+    for follows_retry in [true, false] {
+        let (mut fleet, backup) = create_searching_fleet();
+        let other = fleet.add_device("XYZ");
+        let (request, edit) = (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'Z'));
+        commit_history(&mut fleet, &[(TABLET, &request)]);
+        commit_request(&mut fleet, MATE, &edit, "edit");
+        fleet.run_meeting(MATE, ARCHIVE, true);
+        restore_tablet(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        if follows_retry {
+            fleet.run_meeting(other, TABLET, true);
+        } else {
+            // The delete is the second commit of this second, so it has the stamp of the write-back.
+            fleet.add(other, "X");
+        }
+        fleet.commit(other, build_delete(&fleet, 'Y', "t"));
+        (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, true));
+        if follows_retry {
+            // The delete wins without a correction.
+            fleet.tuning.max_retry_scan_count = 0;
+            fleet.restart(ARCHIVE);
+        }
+        assert_eq!(find_outcome(&mut fleet, "t"), None, "the deleted task has returned");
+    }
+}
+
+#[test]
+fn a_write_back_is_corrected_although_a_later_retry_on_its_item_stays() {
     let (mut fleet, backup) = create_searching_fleet();
-    let other = fleet.add_device("XYZ");
-    let (request, edit) = (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'Z'));
-    commit_history(&mut fleet, &[(TABLET, &request)]);
-    commit_request(&mut fleet, MATE, &edit, "edit");
-    fleet.run_meeting(MATE, ARCHIVE, true);
+    let [request, edit, last_edit] = ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
+    let build_note =
+        |note| json!([{"op": "set", "board": fleet.boards[&'X'], "item": "t", "fields": {"note": note}}]);
+    let [note_request, note_edit] = [1, 2].map(build_note);
+    commit_history(&mut fleet, &[(TABLET, &request), (TABLET, &note_request), (MATE, &edit)]);
     restore_tablet(&mut fleet, &backup);
     commit_request(&mut fleet, TABLET, &request, "0");
-    fleet.run_meeting(other, TABLET, true);
-    fleet.commit(other, build_delete(&fleet, 'Y', "t"));
+    fleet.add(MATE, "X");
+    fleet.commit(MATE, last_edit);
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, true));
-    assert_eq!(find_outcome(&mut fleet, "t"), None, "the deleted task has returned");
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &note_edit, "note");
+    commit_request(&mut fleet, TABLET, &note_request, "1");
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, true));
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+}
+
+#[test]
+fn a_burst_of_requests_or_renames_after_a_fast_clock_takes_one_stamp_for_each() {
+    let (mut fleet, _) = create_searching_fleet();
+    let board = fleet.boards[&'X'];
+    let write_values = |fleet: &mut Fleet, device: usize, value: &str| {
+        let operations: Vec<Operation> = serde_json::from_value(build_set(fleet, "t", value)).unwrap();
+        fleet.replicas[device].commit(&operations, Some(value), fleet.now).unwrap();
+        let update = BoardUpdate { name: Some(value), closed: None };
+        fleet.replicas[device].update_board(board, update, None, fleet.now).unwrap();
+        fleet.flush(device);
+    };
+    fleet.now.wall_s += 86_400;
+    write_values(&mut fleet, MATE, "fast");
+    fleet.now.wall_s -= 86_400;
+    commit_future_stamp(&mut fleet, 86_460);
+    (0..8).for_each(|index| write_values(&mut fleet, TABLET, &format!("sooner {index}")));
+    fleet.now.wall_s += 1;
+    write_values(&mut fleet, MATE, "later");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("later"))));
+    assert_eq!(fleet.replicas[ARCHIVE].view().get_board_info(board).name.as_deref(), Some("later"));
+}
+
+#[test]
+fn retries_that_exchange_two_tasks_with_one_id_are_undone() {
+    let (mut fleet, _) = create_searching_fleet();
+    fleet.change_replica_set(TABLET, "Z", "");
+    fleet.commit(
+        MATE,
+        json!([{"op": "create", "board": fleet.boards[&'Y'], "item": "t", "fields": {"status": "other"}}]),
+    );
+    fleet.meet_all();
+    let backup = fleet.replicas[TABLET].store().clone();
+    let moves = [('X', 'Z'), ('Y', 'X'), ('Z', 'Y')].map(|(from, to)| build_move(&fleet, from, to));
+    for (device, is_restored) in [(TABLET, false), (MATE, false), (TABLET, true)] {
+        if is_restored {
+            restore_tablet(&mut fleet, &backup);
+        }
+        for (index, request) in moves.iter().enumerate() {
+            commit_request(&mut fleet, device, request, &index.to_string());
+        }
+        fleet.meet_all();
+    }
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("open"))));
+}
+
+#[test]
+fn a_first_commit_behind_a_future_stamp_precedes_a_retry_with_a_lower_entry_stamp() {
+    let (mut fleet, backup) = create_searching_fleet();
+    commit_future_stamp(&mut fleet, 3_600);
+    let [request, edit] = ["request", "edit"].map(|status| build_set(&fleet, "t", status));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("edit"))));
+}
+
+#[test]
+fn a_retried_delete_of_a_task_keeps_the_supply_that_has_taken_its_id() {
+    for create_fleet in [create_fleet, create_searching_fleet] {
+        let (mut fleet, backup) = create_fleet();
+        let (request, mut edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+        edit[0]["counters"] = json!({"count": 7});
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+    }
+}
+
+#[test]
+fn a_transfer_to_a_replaced_supply_counts_once() {
+    for (replacer, is_replaced_first, is_after_meeting, lag_s) in [
+        (MATE, false, true, 0),
+        (MATE, false, false, 0),
+        (MATE, true, false, 0),
+        (MATE, true, false, 3_600),
+        (TABLET, true, true, 0),
+    ] {
+        let (mut fleet, backup) = create_searching_fleet();
+        let build_add = |board, delta| json!({"op": "add", "board": fleet.boards[&board], "item": "supply", "counter": "count", "delta": delta});
+        let transfer = json!([build_add('X', -5), build_add('Y', 5)]);
+        let create =
+            json!({"op": "create", "board": fleet.boards[&'Y'], "item": "supply", "counters": {"count": 40}});
+        let replacement = json!([build_delete(&fleet, 'Y', "supply")[0], create]);
+        let mut history = [(TABLET, &transfer), (replacer, &replacement)];
+        history.rotate_left(usize::from(is_replaced_first));
+        commit_history(&mut fleet, &history);
+        match is_after_meeting {
+            true => restore_from_snapshots(&mut fleet, &backup),
+            false => restore_tablet(&mut fleet, &backup),
+        }
+        fleet.now.wall_s -= lag_s;
+        for (index, (_, request)) in history.iter().enumerate().filter(|(_, (device, _))| *device == TABLET) {
+            commit_request(&mut fleet, TABLET, request, &index.to_string());
+        }
+        fleet.now.wall_s += lag_s;
+        fleet.meet_all();
+        assert_eq!(
+            ['X', 'Y'].map(|board| fleet.get_count(ARCHIVE, board)),
+            [Some(-5), Some(if is_replaced_first { 45 } else { 40 })],
+            "{replacer} {is_replaced_first} {is_after_meeting} {lag_s}"
+        );
+    }
 }

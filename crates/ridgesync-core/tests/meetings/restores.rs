@@ -119,3 +119,43 @@ fn a_compensation_that_is_written_twice_counts_once() {
     fleet.meet_all();
     assert_eq!([0, 1, 2].map(|device| fleet.get_count(device, 'X')), [Some(1); 3]);
 }
+
+#[test]
+fn a_transfer_draws_once_after_any_sequence_of_restores_and_replacements_of_its_destination() {
+    let mut failures = Vec::new();
+    for seed in 0..4000 {
+        let (mut fleet, mut random) = (Fleet::new(&["XY", "XY", "XY", "*"]), ChaCha8Rng::seed_from_u64(seed));
+        let (source, destination) = (fleet.boards[&'X'], fleet.boards[&'Y']);
+        let build_add = |board, delta| json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": delta});
+        let transfer: Vec<Operation> =
+            serde_json::from_value(json!([build_add(source, -1), build_add(destination, 1)])).unwrap();
+        let replacement = json!([
+            {"op": "delete", "board": destination, "item": "supply"},
+            {"op": "create", "board": destination, "item": "supply", "counters": {"count": 0}},
+        ]);
+        let mut backups = vec![fleet.replicas[0].store().clone()];
+        for step in 0..60 {
+            fleet.now.wall_s += 10;
+            match if step == 0 { 0 } else { random.random_range(0..12) } {
+                0..3 => {
+                    fleet.replicas[0].commit(&transfer, Some("transfer"), fleet.now).unwrap();
+                    fleet.flush(0);
+                }
+                3 => backups.push(fleet.replicas[0].store().clone()),
+                4..6 => restore(&mut fleet, 0, backups.choose(&mut random).unwrap()),
+                6 => _ = fleet.commit(1, replacement.clone()),
+                7 => fleet.compact(1),
+                _ => {
+                    let [dialer, listener] = [0, 1, 2, 3].choose_multiple_array(&mut random).unwrap();
+                    fleet.run_meeting(dialer, listener, true);
+                }
+            }
+        }
+        fleet.replicas[0].commit(&transfer, Some("transfer"), fleet.now).unwrap();
+        fleet.flush(0);
+        fleet.meet_all();
+        let counts = ['X', 'Y'].map(|board| fleet.get_count(3, board));
+        failures.extend((!matches!(counts, [Some(-1), Some(0 | 1)])).then_some((seed, counts)));
+    }
+    assert_eq!(failures, []);
+}
