@@ -1,4 +1,4 @@
-# Open: a retry stays if the backup predates a fast clock's write
+# A retry stayed if the backup predated a fast clock's write
 
 **Found by** an independent model tester of the fixes of retries.
 
@@ -6,8 +6,8 @@
 
 **Cause.** By the code, `group_repeated_requests` sorts the copies by their entries' stamps. The future stamp raises only that of the first commit, which is then marked as the retry.
 
-**Fix.** None, and no code was tried. Left to try: sort by the stamps of the writes.
+**Fix.** Copies with the same targets are sorted by the stamps of their writes, if all of those agree. The [rule for a copy behind a stamp](bug-fast-peer-keeps-retry.md) still applies.
 
-**Test.** `backup_before_fast_write_keeps_retry`, an expected failure.
+**Test.** `backup_before_fast_write_keeps_retry`, and `a_first_commit_behind_a_future_stamp_precedes_a_retry_with_a_lower_entry_stamp`.
 
-**Cost.** None.
+**Cost.** Not measured.

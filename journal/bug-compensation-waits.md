@@ -1,4 +1,4 @@
-# Open: an unrelated transaction delays the compensation of a repeated draw
+# An unrelated transaction delayed the compensation of a repeated draw
 
 **Found by** an independent model tester of recent fixes.
 
@@ -6,6 +6,10 @@
 
 **Cause.** It is the cost of [another fix](bug-second-restore-compensates-twice.md): the tablet waits while it lacks a later own entry, or has that only trimmed.
 
-**Left.** No fix was tried. A trimmed entry has no request hash, so it may be the compensation. Without the wait, the draw then counts zero times for as long.
+**Fix.** It does not wait for an entry that its log covers on a board of the compensation, unless the entry has the compensation's slice there.
 
-**Test.** `unrelated_entry_delays_compensation` is an expected failure.
+**Left.** It still waits for an entry in a gap of its log, or for a trimmed one with exactly the opposite additions. Either may be the compensation.
+
+**Test.** `unrelated_entry_delays_compensation`. `trimmed_compensation_is_repeated` checks the wait.
+
+**Cost.** Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** A regression of [another fix](bug-edit-burst-beats-later-edit.md). An edit skipped no stamp after an own request that the device did not take for a retry. Directly after a restore, it cannot tell.
 
-**Fix.** Only a write without a `request_id` counts as no retry.
+**Fix.** A run forgets its own writes when it marks a retry. An edit before that needs no skip: the marker follows it, so an archive has it before any write-back.
 
 **Test.** `an_own_edit_in_the_second_of_a_retry_beats_the_write_back_of_an_archive`.
 
-**Cost.** On a field with a future stamp, a burst of edits with request ids gains a second for every four edits. In 0.4.0 that takes eight.
+**Cost.** None.

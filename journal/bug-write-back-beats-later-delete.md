@@ -1,4 +1,4 @@
-# Open: an archive's write-back beats a delete in the second of a retried move
+# An archive's write-back beat a delete in the second of a retried move
 
 **Found by** an independent model tester of retries.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Such a retry does not reserve the successor of its stamp, so the delete ties with the write-back, and loses. No write-back [deletes](bug-write-back-deletes-live-item.md), so none corrects it.
 
-**Left.** No fix was tried. Every request would have to reserve that stamp.
+**Fix.** A delete skips the successor of its task's location stamp. One from 0.4.0, or a concurrent one, can still tie. The archive then repeats it above the write-back, since it has beaten every retry.
 
-**Test.** `a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive` is an expected failure.
+**Test.** `write_back_beats_later_delete`, and `a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive`.
+
+**Cost.** Such a delete is built twice. Not measured. After a tie, the task shows until an archive has the delete, and edits of that time are deleted with it.

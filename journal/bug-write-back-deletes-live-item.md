@@ -7,7 +7,7 @@ After 1,000 retries and 12,000 edits of one field, an edit and a meeting took 0.
 
 **Cause.** The archive restored the state without the retry, although users had acted on the state with it. It also read all versions of a field for each retry.
 
-**Fix.** No write-back deletes an item. A condition on the log cannot replace that, since the user's transaction can arrive after the write-back.
+**Fix.** No write-back deletes an item, unless a user's delete has [beaten every retry](bug-write-back-beats-later-delete.md). A condition on the log cannot replace that, since the user's transaction can arrive after the write-back.
 The archive reads only the latest versions of a field, once, and shares the walks of the causal past among the retries of one writer.
 
 **Test.** `write_back_deletes_edited_item`, and `the_item_of_a_retried_create_is_never_deleted`. No test measures the time.

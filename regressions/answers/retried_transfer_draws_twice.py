@@ -1,5 +1,5 @@
 """Expected: the draw of a repeated request counts once, also if it names a supply with a new birth (A5).
-Open: additions to different births do not count as copies of one request.
+Once: additions to different births do not count as copies of one request.
 """
 
 from support.case import check_condition

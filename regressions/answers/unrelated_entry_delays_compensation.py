@@ -1,5 +1,5 @@
 """Expected: a tablet that has both commits of a request counts the draw once (A5, docs/deployment.md).
-Open: any later own transaction that returns trimmed suspends the compensation.
+Once: any later own transaction that returns trimmed suspends the compensation.
 """
 
 from support.api import read_count

@@ -1,5 +1,5 @@
 """Expected: an archive undoes a retry of a tablet whose clock is right (A5, G7).
-Open: if the backup predates a peer's future stamp, the retry overwrites a later edit for good.
+Once: if the backup predates a peer's future stamp, the retry overwrites a later edit for good.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: after a write from a fast clock, the later of two concurrent edits wins (G8).
-Open: with request ids, each edit of a field with a future stamp takes two stamps, of which a second has
+Once: with request ids, each edit of a field with a future stamp takes two stamps, of which a second has
 eight. The burst is long, so that the outcome does not depend on the speed of the commits.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a repeated delete of a task of 0.3.0 keeps the task that has taken its id since (A5, B1).
-Open: the two commits do not count as copies of one request.
+Once: the two commits do not count as copies of one request.
 """
 
 from support.case import IS_CONTROL, check_condition

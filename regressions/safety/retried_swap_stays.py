@@ -1,5 +1,5 @@
 """Expected: retried moves that exchange the boards of two tasks with one id are undone (A5).
-Open: they stay, and a crew mate's later moves and edits are lost.
+Once: they stay, and a crew mate's later moves and edits are lost.
 """
 
 from support.case import IS_CONTROL, check_condition

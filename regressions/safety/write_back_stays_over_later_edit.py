@@ -1,5 +1,5 @@
 """Expected: a device's edit beats its own earlier edit (G7), or the retry stays whole.
-Open: a late concurrent edit makes an undone retry unsafe to undo, so the archive never corrects its
+Once: a late concurrent edit makes an undone retry unsafe to undo, so the archive never corrects its
 write-back.
 """
 
