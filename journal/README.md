@@ -119,7 +119,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | entry | bug |
 |---|---|
 | [arriving-namesake-inherits-edit](bug-arriving-namesake-inherits-edit.md) | An edit of a task of 0.3.0 also showed on its namesake from the same transaction |
-| [compensation-waits](bug-compensation-waits.md) | Open: an unrelated transaction delays the compensation of a repeated draw |
+| [compensation-waits](bug-compensation-waits.md) | An unrelated transaction delayed the compensation of a repeated draw |
 | [expiry-destroys-live-task](bug-expiry-destroys-live-task.md) | K1: an archive's expiry destroyed a live task on every device |
 | [fast-peer-keeps-retry](bug-fast-peer-keeps-retry.md) | Another device's fast clock made a retry stay |
 | [history-invents-suffix](bug-history-invents-suffix.md) | History listed a suffix that no device had shown |
@@ -132,7 +132,8 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [relay-gives-written-off-name](bug-relay-gives-written-off-name.md) | A holder took a written-off name from a relay |
 | [retitled-twin-stays-on-two-boards](bug-retitled-twin-stays-on-two-boards.md) | A task of 0.3.0 with a twin stayed on two boards, or survived its delete |
 | [retried-replacement-loses-edits](bug-retried-replacement-loses-edits.md) | Open: a retried delete and create of one id destroys the live item |
-| [retry-names-other-birth](bug-retry-names-other-birth.md) | Open: a retry is not recognized if one of its items has been replaced |
+| [retry-names-other-birth](bug-retry-names-other-birth.md) | A retry was not recognized if one of its items had been replaced |
+| [ambiguous-retry-stays](bug-ambiguous-retry-stays.md) | Open: a retry stays after a slow clock, on another item, or on a namesake of 0.3.0 |
 | [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
 | [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
 | [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |
@@ -153,7 +154,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [twins-stay-pending-without-archive](bug-twins-stay-pending-without-archive.md) | Open: twins of 0.3.0 with different titles stay pending until an archive has them |
 | [unknown-past-redirects-operations](bug-unknown-past-redirects-operations.md) | An edit or a delete of a task of 0.3.0 went to its namesake after a long log or a write-off |
 | [upgraded-task-shows-twice-before-repair](bug-upgraded-task-shows-twice-before-repair.md) | A task of 0.3.0 showed twice until an archive's repair arrived |
-| [write-back-beats-later-delete](bug-write-back-beats-later-delete.md) | Open: an archive's write-back beats a delete in the second of a retried move |
+| [write-back-beats-later-delete](bug-write-back-beats-later-delete.md) | An archive's write-back beat a delete in the second of a retried move |
 | [write-off-erases-fields](bug-write-off-erases-fields.md) | K16: the write-off of a move erased the task's other fields |
 | [two-write-offs-erase-fields](bug-two-write-offs-erase-fields.md) | K17: two write-offs erased the fields of a task that neither touched |
 | [write-off-duplicates-task](bug-write-off-duplicates-task.md) | K18: the write-off of a move left its task on two boards |
@@ -540,9 +541,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [sparse-restore-has-no-reserve](bug-sparse-restore-has-no-reserve.md) | A tablet that was restored from a sparse copy had no disk reserve |
 | [large-damaged-archive-cannot-start](bug-large-damaged-archive-cannot-start.md) | A damaged archive above 1 GiB did not start without room for a second store |
 | [damage-erases-link-counts](bug-damage-erases-link-counts.md) | Damage in `links/` erased the day's counts, so relaying exceeded the uplink quota |
-| [retried-swap-stays](bug-retried-swap-stays.md) | Open: retried moves that exchange two tasks with one id stay |
-| [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | Open: a retry stays if the backup predates a fast clock's write |
-| [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | Open: a late concurrent edit keeps an archive from correcting its write-back |
+| [retried-swap-stays](bug-retried-swap-stays.md) | Retried moves that exchanged two tasks with one id stayed |
+| [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | A retry stayed if the backup predated a fast clock's write |
+| [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | A late concurrent edit kept an archive from correcting its write-back |
 | [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | Open: after a reissued move, a delete destroys the twin of a task of 0.3.0 |
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
 | [write-off-lists-sequential-moves](bug-write-off-lists-sequential-moves.md) | Open: after a write-off, sequential moves of a task are listed as lost |
