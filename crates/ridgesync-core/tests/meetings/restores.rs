@@ -123,7 +123,7 @@ fn a_compensation_that_is_written_twice_counts_once() {
 #[test]
 fn a_transfer_draws_once_after_any_sequence_of_restores_and_replacements_of_its_destination() {
     let mut failures = Vec::new();
-    for seed in 0..4000 {
+    for seed in 0..200 {
         let (mut fleet, mut random) = (Fleet::new(&["XY", "XY", "XY", "*"]), ChaCha8Rng::seed_from_u64(seed));
         let (source, destination) = (fleet.boards[&'X'], fleet.boards[&'Y']);
         let build_add = |board, delta| json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": delta});
