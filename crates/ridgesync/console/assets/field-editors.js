@@ -5,15 +5,30 @@ import { createField, createPair, createSelect, createValueEditor } from "./cont
 import { createButton, createElement, createParagraph } from "./dom.js";
 import { isolateText } from "./format.js";
 
-/** @import {Fields, Value} from "./api.js" */
+/** @import {Fields, FieldSummary, Value} from "./api.js" */
 
 /** @type {Record<string, Value | null>} A value of each type that a new field can have. `null` leaves the type open. */
 const TYPE_SAMPLES = { Automatic: null, Text: "", Number: 0, "True or false": false };
+/** The node lists at most this many `values` of a field. */
+const MAX_SUMMARY_LENGTH = 100;
 
 /** @param {Value | null} value */
 function getTypeName(value) {
   const type = typeof value === "bigint" ? "number" : typeof value;
   return Object.keys(TYPE_SAMPLES).find((name) => typeof TYPE_SAMPLES[name] === type);
+}
+
+/**
+ * Returns a value with the field's type on the board. `values` are distinct and have no counts. The most frequent
+ * one can be an outlier, such as `n/a` among distinct numbers, so it decides only if neither type has a majority.
+ * @param {FieldSummary} summary
+ */
+export function selectTypeSample({ values, item_count }) {
+  const numbers = values.filter((value) => getTypeName(value) === "Number");
+  if (numbers.length > values.length / 2) return numbers[0];
+  // A text editor refuses no input, so a few distinct texts must not outweigh a number that many items have.
+  const texts = values.filter((value) => getTypeName(value) === "Text");
+  return texts.length > Math.min(item_count, MAX_SUMMARY_LENGTH) / 2 ? texts[0] : values[0];
 }
 
 /** The editor of one field, and the stored value that the user has seen. */
@@ -84,7 +99,7 @@ export class FieldEditors {
   );
 
   #message = createParagraph("", "message warning");
-  /** @type {Map<string, Value | undefined>} The most frequent value of each field on the board. */
+  /** @type {Map<string, Value | undefined>} A value with each field's type on the board. */
   #boardSamples = new Map();
   #reservedNames;
 
@@ -96,7 +111,7 @@ export class FieldEditors {
     listFields(board)
       .catch(() => [])
       .then((fields) => {
-        for (const { name, values, is_counter } of fields) if (!is_counter) this.#boardSamples.set(name, values[0]);
+        for (const field of fields) if (!field.is_counter) this.#boardSamples.set(field.name, selectTypeSample(field));
         this.#newName.input.disabled = false;
       });
     const addButton = createButton("Add field", () => this.#addNewField());

@@ -4,7 +4,7 @@ import { generateId, getJson, hasErrorCode, isStaleWrite, listFields, locateItem
 import { createIntegerField, createNameField, createPair, createValueEditor } from "./controls.js";
 import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createToolbar } from "./dom.js";
-import { FieldEditors } from "./field-editors.js";
+import { FieldEditors, selectTypeSample } from "./field-editors.js";
 import { formatTime, formatTitle, getTitleField, isolateText } from "./format.js";
 import { createLoadingElement, openWriteForm } from "./forms.js";
 import { openItemHistory } from "./history.js";
@@ -24,7 +24,8 @@ export function openCreateForm(board, kind, onCreated) {
   const editors = new FieldEditors(board, ["title"]);
   const offeredFields = createLoadingElement(async () => {
     const fields = (await listFields(board, kind)).filter(({ name, is_counter }) => !is_counter && name !== "title");
-    for (const { name, values } of fields.slice(0, MAX_OFFERED_FIELD_COUNT)) editors.addEditor(name, values[0] ?? "");
+    for (const field of fields.slice(0, MAX_OFFERED_FIELD_COUNT))
+      editors.addEditor(field.name, selectTypeSample(field) ?? "");
     return [];
   });
   const heading = kind === "task" ? title.element : createPair(title.element, count.element);

@@ -232,6 +232,27 @@ test("an added field has the chosen type, or else that of the board or of its va
   assertClean();
 });
 
+test("a repeated text in a numeric field, or one number in a text field, does not change its type", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const { tasks } = await createIncident(device);
+  for (const [index, acres] of [100, 101, 102.5, "n/a", "n/a"].entries()) {
+    const fields = { title: `Plot ${index}`, acres, road: index ? `4N${index}` : 5 };
+    await device.commit({ op: "create", board: tasks, item: `plot-${index}`, fields });
+  }
+  const { page, assertClean } = await openBoard(context, device, "Division A");
+  await tapButton(page, "New task");
+  await submitForm(page, { Title: "Pump", acres: "2", road: "12" });
+  await findRow(page, "Pump").waitFor();
+  await tapButton(findRow(page, "Saw fuel"), "Edit");
+  await tapButton(await fillForm(page, { "New field": "acres" }), "Add field");
+  await submitForm(page, { acres: "1.50" });
+  const items = await device.readItems(tasks);
+  const [created] = Object.values(items).filter(({ fields }) => fields.title === "Pump");
+  assert.deepEqual(created.fields, { title: "Pump", acres: 2, road: "12" });
+  assert.equal(items.fuel.fields.acres, 1.5);
+  assertClean();
+});
+
 test("Move drops the destination that a search chose when the search no longer matches it", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
   await createIncident(device);
