@@ -288,6 +288,9 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [console-saves-draw-after-not-saved](bug-console-saves-draw-after-not-saved.md) | The console said "Not saved", and then saved that draw |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [slow-node-changes-field-type](bug-slow-node-changes-field-type.md) | On a slow node, the console saved a new field with the wrong type |
+| [console-stores-number-as-text](bug-console-stores-number-as-text.md) | The console stored a number as text in a numeric field with a repeated `n/a` |
+| [fast-clock-misorders-last-change](bug-fast-clock-misorders-last-change.md) | Open: after a third device's fast clock, `last_change` names an older edit |
+| [late-additions-stay-accepted](bug-late-additions-stay-accepted.md) | Open: late additions that sum to zero do not reopen an accepted negative count |
 | [converted-acceptance-hides-later-overdraw](bug-converted-acceptance-hides-later-overdraw.md) | The conversion of an acceptance of 0.4.0 hid a later overdraw |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [create-listed-as-lost-move](bug-create-listed-as-lost-move.md) | A concurrent create was listed as a lost move |
