@@ -570,3 +570,5 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [follower-waits-for-silent-uplink](bug-follower-waits-for-silent-uplink.md) | A follower left its relay data to a served leader whose uplink was silent |
 | [mirror-outage-loses-commits](bug-mirror-outage-loses-commits.md) | A recovery took a short, unreadable mirror as empty |
 | [restart-freezes-board-mirror](bug-restart-freezes-board-mirror.md) | After a failed rewrite, the board mirror got no updates |
+| [catch-up-revokes-join-release](bug-catch-up-revokes-join-release.md) | A join that a crew mate had served could still wait for a slow catch-up |
+| [ci-overloads-link-cases](bug-ci-overloads-link-cases.md) | CI measured link bytes while its builds overloaded the machine |
