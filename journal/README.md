@@ -547,7 +547,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [retried-swap-stays](bug-retried-swap-stays.md) | Retried moves that exchanged two tasks with one id stayed |
 | [backup-before-fast-write-keeps-retry](bug-backup-before-fast-write-keeps-retry.md) | A retry stayed if the backup predated a fast clock's write |
 | [write-back-is-never-corrected](bug-write-back-is-never-corrected.md) | A late concurrent edit kept an archive from correcting its write-back |
-| [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | Open: after a reissued move, a delete destroys the twin of a task of 0.3.0 |
+| [reissued-move-deletes-twin](bug-reissued-move-deletes-twin.md) | After a reissued move, a delete destroyed the twin of a task of 0.3.0 |
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
 | [write-off-lists-sequential-moves](bug-write-off-lists-sequential-moves.md) | Open: after a write-off, sequential moves of a task are listed as lost |
 | [old-repair-unlinks-deleted-edit](bug-old-repair-unlinks-deleted-edit.md) | Open: beside an archive of 0.4.0, a task whose move beats a delete lacks an edit |

@@ -8,7 +8,7 @@
 
 **Fix.** An operation inherits the past of one that it follows. A walk passes a placeholder by its predecessor and the dependencies of its reissue. If a past is still unknown and several tasks have reached the slot, nothing is separated.
 
-**Left.** Beyond 131,072 walked entries, such tasks stay as ordinary repairs leave them. The log does not say whether another device saw a written-off entry or only its placeholder. It counts as unseen unless the slot would be empty.
+**Left.** Beyond 131,072 walked entries, such tasks stay as ordinary repairs leave them. The log does not say whether another device saw a written-off entry or only its placeholder. It counts as unseen unless the slot would be empty, or a [delete states more slices](bug-reissued-move-deletes-twin.md).
 So an operation on a board with two arrivals, one of them written off, can still reach the wrong task. Preferring the reissued arrival was built, changed none of these, and was removed.
 With the fix of [twins' values](bug-write-off-restores-values-of-twin.md), 16 random runs with a write-off and 150 ids each had 12 faults, and 49 before. In one of those histories the fault is new.
 

@@ -1,6 +1,6 @@
 """Expected: a delete removes the task that its author showed (I15, O11).
-Open: two tasks of 0.3.0 with one id move to one board. If the move of the deleted one is written off and
-reissued, the other is destroyed.
+Two tasks of 0.3.0 with one id move to one board. If the move of the deleted one is written off and
+reissued, the other must stay.
 """
 
 import functools

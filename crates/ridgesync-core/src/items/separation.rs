@@ -79,13 +79,12 @@ fn may_have_namesake(boards: &BoardMap, id: &[u8]) -> bool {
 }
 
 /// The slices of the next entry that the tasks need which have shared a slot with that of `key` on `board`. `log` must have
-/// every operation on its id in the causal past of `boards`. For an entry and some earlier ones, `select_unseen` returns
-/// those outside its causal past, if it knows them.
+/// every operation on its id in the causal past of `boards`. `ConnectedLog::find_unseen` describes `select_unseen`.
 pub fn build_separation<'l, 'a: 'l, E>(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: impl Iterator<Item = &'l LoggedOperation<'a>>,
-    select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
+    select_unseen: impl FnMut(Dot, &[(Dot, Stamp)], bool) -> Result<Option<Vec<Dot>>, E>,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, E> {
     let Some(mut log) = ConnectedLog::new(log, board, key.birth) else { return Ok(Vec::new()) };
     log.find_unseen(select_unseen)?;

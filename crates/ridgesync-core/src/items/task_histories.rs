@@ -77,10 +77,10 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
     }
 
     /// Records what the authors had not seen. For an entry and some earlier ones, `select_unseen` returns those outside
-    /// its causal past, if it knows them.
+    /// its causal past, if it knows them. If its flag is set, each written-off entry in that past stands for its reissue.
     pub fn find_unseen<E>(
         &mut self,
-        mut select_unseen: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<Option<Vec<Dot>>, E>,
+        mut select_unseen: impl FnMut(Dot, &[(Dot, Stamp)], bool) -> Result<Option<Vec<Dot>>, E>,
     ) -> Result<(), E> {
         let mut known_indexes = Vec::new();
         for (index, logged) in self.operations.iter().enumerate() {
@@ -97,7 +97,7 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
             let own_index = known_indexes.iter().rfind(|other| get_entry(**other).0.writer == head.writer);
             for &other_index in known_indexes.last().into_iter().chain(own_index) {
                 let entry = get_entry(other_index);
-                if select_unseen(head, &[entry])?.is_some_and(|unseen| unseen.is_empty()) {
+                if select_unseen(head, &[entry], false)?.is_some_and(|unseen| unseen.is_empty()) {
                     let examined = BTreeSet::from_iter(self.list_candidates(other_index));
                     candidates.retain(|other| {
                         !examined.contains(other) || self.unseen[&entry.0].contains(&other.0)
@@ -105,9 +105,24 @@ impl<'l, 'a> ConnectedLog<'l, 'a> {
                     break;
                 }
             }
-            if let Some(dots) = select_unseen(head, &candidates)? {
+            if let Some(dots) = select_unseen(head, &candidates, false)? {
                 self.unseen.insert(head, BTreeSet::from_iter(dots));
                 known_indexes.push(index);
+            }
+        }
+        // If the slot of a delete had more slices than its proven past has, the author had written-off entries.
+        // No later entry inherits that past, since its author can have applied the write-offs.
+        for index in known_indexes {
+            let LoggedOperation { entry: (head, _), operation, .. } = self.operations[index];
+            if operation.effect.is_delete()
+                && let Some(stated_count) = operation.stated_count
+                && self.replay_slot(index).tallies.slice_count < stated_count
+                && let Some(unseen) = select_unseen(*head, &self.list_candidates(index), true)?
+            {
+                let previous = self.unseen.insert(*head, BTreeSet::from_iter(unseen)).unwrap_or_default();
+                if self.replay_slot(index).tallies.slice_count > stated_count {
+                    self.unseen.insert(*head, previous);
+                }
             }
         }
         Ok(())

@@ -249,11 +249,17 @@ impl<S: Store> Replica<S> {
             while !self.continue_search(search)? {}
             let (log, mut remaining_count) =
                 (Vec::from_iter(search.list_operations(target.1.id)), MAX_SCANNED_COUNT.into());
-            let mut slices = build_separation(&self.state.boards, target, log.iter(), |head, earlier| {
-                select_outside_proven_past(&self.store, head, earlier, &mut remaining_count, |dot| {
-                    self.list_written_off_past(head, dot, reissued_dots.get_dot(dot)).map(Some)
-                })
-            })?;
+            let mut slices =
+                build_separation(&self.state.boards, target, log.iter(), |head, earlier, has_originals| {
+                    if has_originals && self.state.applied_write_offs.is_empty() {
+                        return Ok(None);
+                    }
+                    select_outside_proven_past(&self.store, head, earlier, &mut remaining_count, |dot| {
+                        // Another device can have seen only the placeholder.
+                        let has_original = has_originals || head.writer.device() == dot.writer.device();
+                        self.list_written_off_past(reissued_dots.get_dot(dot), has_original).map(Some)
+                    })
+                })?;
             if slices.is_empty() {
                 break;
             }
@@ -262,10 +268,9 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    /// The entries that the author of `head` has seen by having the written-off `dot` in its causal past.
-    fn list_written_off_past(&self, head: Dot, dot: Dot, reissue: Dot) -> Result<Vec<Dot>, StoreError> {
-        // Another device can have seen only the placeholder.
-        if head.writer.device() == dot.writer.device() && self.state.whole.contains(reissue) {
+    /// The entries that a device has seen by having the original of `reissue`, or else its placeholder, in its causal past.
+    fn list_written_off_past(&self, reissue: Dot, has_original: bool) -> Result<Vec<Dot>, StoreError> {
+        if has_original && self.state.whole.contains(reissue) {
             return Ok(vec![reissue]);
         }
         let mut dependencies = Vec::new();

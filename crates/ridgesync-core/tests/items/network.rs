@@ -318,7 +318,7 @@ impl Network {
                     }
                 }
             }
-            let select_unseen = |head: Dot, earlier: &[(Dot, Stamp)]| {
+            let select_unseen = |head: Dot, earlier: &[(Dot, Stamp)], _| {
                 let past = &self.log[head.sequence as usize].past;
                 let dots = earlier.iter().map(|(dot, _)| *dot);
                 Ok::<_, ()>(Some(dots.filter(|dot| !past.contains(&(dot.sequence as usize))).collect()))
