@@ -551,6 +551,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-doubles-namesake](bug-write-off-doubles-namesake.md) | Open: a write-off doubles a task of 0.3.0 on the board of a namesake |
 | [write-off-lists-sequential-moves](bug-write-off-lists-sequential-moves.md) | Open: after a write-off, sequential moves of a task are listed as lost |
 | [old-repair-unlinks-deleted-edit](bug-old-repair-unlinks-deleted-edit.md) | Open: beside an archive of 0.4.0, a task whose move beats a delete lacks an edit |
+| [tablets-lose-successor-of-namesake](bug-tablets-lose-successor-of-namesake.md) | Open: without an archive, concurrent moves hide one of two tasks of 0.3.0 with one id |
 | [two-relays-withhold-shared-boards](bug-two-relays-withhold-shared-boards.md) | Two stale relays each withheld a part of the boards |
 | [large-reissue-blocks-joins](bug-large-reissue-blocks-joins.md) | A tablet with thousands of reissued transactions served no join |
 | [blocked-joins-keep-tablet-stale](bug-blocked-joins-keep-tablet-stale.md) | Blocked joins kept a tablet from noticing that it was stale |
