@@ -573,3 +573,5 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restart-freezes-board-mirror](bug-restart-freezes-board-mirror.md) | After a failed rewrite, the board mirror got no updates |
 | [catch-up-revokes-join-release](bug-catch-up-revokes-join-release.md) | A join that a crew mate had served could still wait for a slow catch-up |
 | [ci-overloads-link-cases](bug-ci-overloads-link-cases.md) | CI measured link bytes while its builds overloaded the machine |
+| [retry-cancels-draw-on-upgraded-supply](bug-retry-cancels-draw-on-upgraded-supply.md) | A compensation cancelled the draw on a supply that 0.3.0 had replaced twice |
+| [first-commit-counts-as-retry](bug-first-commit-counts-as-retry.md) | Open: a first commit or an own create can count as a retry |

@@ -31,9 +31,10 @@ pub(crate) fn build_compensations(
     stored_hashes: &BTreeSet<u64>,
     may_be_retried_create: impl Fn(&WriteTarget) -> bool,
 ) -> Vec<(RequestHash, Slices)> {
-    let mut groups = BTreeMap::<(Vec<Birth>, Slices), (u64, bool)>::new();
+    let mut groups = BTreeMap::<(Vec<(Birth, Stamp)>, Slices), (u64, bool)>::new();
     for (index, copy) in copies.iter().map(Entry::as_ref).enumerate() {
-        let births = negate_additions(copy).map(|(_, operation)| operation.birth).collect();
+        let births =
+            negate_additions(copy).map(|(_, operation)| (operation.birth, operation.incarnation)).collect();
         let operations = Vec::from_iter(
             negate_additions(copy).map(|(board, operation)| (board, encode_operation(&operation))),
         );
