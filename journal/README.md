@@ -575,3 +575,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [ci-overloads-link-cases](bug-ci-overloads-link-cases.md) | CI measured link bytes while its builds overloaded the machine |
 | [retry-cancels-draw-on-upgraded-supply](bug-retry-cancels-draw-on-upgraded-supply.md) | A compensation cancelled the draw on a supply that 0.3.0 had replaced twice |
 | [first-commit-counts-as-retry](bug-first-commit-counts-as-retry.md) | Open: a first commit or an own create can count as a retry |
+| [import-rules-match-valid-rows](bug-import-rules-match-valid-rows.md) | Three new rules of the import matched valid rows |
+| [import-misses-subtotals-and-filters](bug-import-misses-subtotals-and-filters.md) | Open: an import misses some subtotals and filter lines |
+| [later-snapshot-in-relay-blocks-holder](bug-later-snapshot-in-relay-blocks-holder.md) | Open: a later snapshot in a relay keeps a partitioned tablet stale |
+| [skewed-clock-keeps-crew-stale](bug-skewed-clock-keeps-crew-stale.md) | Open: a crew with fast clocks stays stale behind small relays |

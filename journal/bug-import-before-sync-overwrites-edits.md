@@ -6,7 +6,7 @@
 
 **Cause.** Concurrent creates of one id on one board are one item, and the later stamp won. No check can help, since the device does not know of the other create.
 
-**Fix.** An import's creates write a stamp in the first 257 seconds of 1970, which falls with the wall time, so every ordinary write and every earlier import wins. They carry it as the operation's own stamp, as writes from a slow clock do. So no format changes, 0.4.0 merges their fields and locations alike, and history shows the true time. An archive that misses transactions now warns, and no longer refuses.
+**Fix.** An import's creates write a stamp in the first 513 seconds of 1970, which falls with the wall time, so every ordinary write and every earlier import wins. They carry it as the operation's own stamp, as writes from a slow clock do. So no format changes, 0.4.0 merges their fields and locations alike, and history shows the true time. An archive that misses transactions now warns, and no longer refuses.
 
 **Test.** `import_before_sync_overwrites_edits`, `import_merges_alike_on_0_4`, `tests/meetings/imports.rs` and a mutant. `import_adds_field_to_unseen_item` is an expected failure.
 

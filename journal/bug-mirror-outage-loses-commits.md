@@ -11,3 +11,5 @@
 **Test.** `mirror_outage_loses_commits` and `mirror_outage_loses_damaged_entries`.
 
 **Cost.** If the store is damaged while a short mirror has a lasting bad sector, the recovery keeps failing, as with a [mostly unreadable long one](bug-unreadable-mirror-is-kept.md).
+
+The expected failure `bad_sector_in_short_mirror_blocks_recovery` shows the node that does not start. 0.4.0 fails it too.

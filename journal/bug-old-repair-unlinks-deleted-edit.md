@@ -11,3 +11,5 @@
 **Test.** `old_repair_unlinks_deleted_edit`, an expected failure.
 
 **Cost.** None.
+
+A repair by a tablet of 0.3.0 has the same effect (`repair_of_0_3_unlinks_deleted_edit`).

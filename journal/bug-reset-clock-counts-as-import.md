@@ -10,4 +10,5 @@
 
 **Test.** `regressions/safety/reset_clock_counts_as_import.py`, and the properties in `items/imports.rs`.
 
-**Cost.** None.
+**Cost, and open.** An import of 2027 has the Unix second 298 instead of 149, and beats the concurrent writes of a reset clock up to that second (`import_beats_create_of_reset_clock`).
+A tester of the fix found that. No code was tried; a floor of 513 s for ordinary stamps should end it.

@@ -30,6 +30,4 @@ complete_meeting(tablet, mate)
 for request_id, operation in requests.items():
     tablet.commit_operations(operation, request_id=request_id)
 fields = scenario.read_outcome()[0]["task"]
-check_condition(
-    fields == {"status": "done", "crew": "B"}, f"the task has {fields}, expected status 'done' and crew 'B'"
-)
+check_condition(fields == {"status": "done", "crew": "B"}, f"the task has {fields}, expected done and B")

@@ -172,7 +172,7 @@ pub fn may_be_rounded_identifier(text: &str) -> bool {
             Some((integer, fraction)) => is_digits(integer) && is_digits(fraction),
             None => mantissa.len() == 1 && is_digits(mantissa),
         };
-        is_mantissa && exponent.parse().is_ok_and(|exponent: u32| exponent >= 11)
+        is_mantissa && is_digits(exponent) && exponent.parse().is_ok_and(|exponent: u32| exponent >= 11)
     })
 }
 
@@ -181,14 +181,17 @@ pub fn is_rounded_identifier(text: &str) -> bool {
     may_be_rounded_identifier(text) && text.contains('E') && text.contains(['.', ','])
 }
 
+/// Other letters before a number are text, such as `ENG 51`.
+const CURRENCY_CODES: [&str; 12] =
+    ["AUD", "CAD", "CHF", "DKK", "EUR", "GBP", "JPY", "MXN", "NOK", "NZD", "SEK", "USD"];
+
 /// Whether `text` is a number or a duration, with or without a currency or a unit: `($1,200)`, `CHF 5`, `3:30 h`.
 pub fn is_amount(text: &str) -> bool {
     let text = fold_width(text);
     let is_digit = |character: char| character.is_ascii_digit();
     let Some((start, last)) = text.find(is_digit).zip(text.rfind(is_digit)) else { return false };
     let (prefix, number, unit) = (text[..start].trim(), &text[start..=last], &text[last + 1..]);
-    let is_currency_code = prefix.len() == 3 && prefix.bytes().all(|byte| byte.is_ascii_uppercase());
-    (is_currency_code || prefix.ends_with('$') || !prefix.contains(char::is_alphabetic))
+    (CURRENCY_CODES.contains(&prefix) || prefix.ends_with('$') || !prefix.contains(char::is_alphabetic))
         && (is_number(number) || number.split(':').all(is_digits))
         && unit.split_whitespace().count() <= 1
 }

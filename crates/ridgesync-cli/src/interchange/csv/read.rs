@@ -314,8 +314,23 @@ impl Table<'_> {
             // A title can be the word "Item", so a header with more names takes precedence.
             return names.len() == 1 && later.count_names() > 1;
         };
-        if key.ends_with(':') || SETTING_KEYS.contains(&key) {
-            return later.header.line > self.header.line && !self.is_repeated_header(&later.header);
+        let is_setting = |key: &str| key.ends_with(':') || SETTING_KEYS.contains(&key);
+        if is_setting(key) {
+            // Any other record with a second cell may be an item.
+            let records = self.records.clone().map_while(Result::ok);
+            let has_item = records.take_while(|record| record.line < later.header.line).any(|record| {
+                let mut cells = list_header_cells(&record).filter(|cell| !cell.is_empty());
+                let is_key = |cell: &str| {
+                    cell.contains(':') || parse_header(cell).0.as_deref().is_some_and(is_setting)
+                };
+                !cells.next().is_some_and(is_key) && cells.next().is_some()
+            });
+            let may_be_column = key.ends_with(':')
+                && (later.count_names() <= names.len()
+                    || later.columns.iter().any(|column| column.name.as_deref() == Some(key)));
+            return later.header.line > self.header.line
+                && !self.is_repeated_header(&later.header)
+                && !(has_item && may_be_column);
         }
         // Any other key may be a field's name, so a record between the two lines may be an item.
         let next_record = self.records.clone().next().and_then(Result::ok);
