@@ -1,6 +1,6 @@
 //! The process's allocator: the system's, which keeps a node small, or mimalloc, which makes a large simulation
-//! (journal/simulator.md), import, export, gateway (journal/gateway-cpu.md) or archive
-//! (journal/archive-capacity.md) faster.
+//! (journal/decisions/simulator.md), import, export, gateway (journal/decisions/gateway-cpu.md) or archive
+//! (journal/decisions/archive-capacity.md) faster.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering};

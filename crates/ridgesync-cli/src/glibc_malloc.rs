@@ -1,4 +1,4 @@
-//! Tunes glibc's allocator for a node. journal/tablet-memory.md has the figures.
+//! Tunes glibc's allocator for a node. journal/decisions/tablet-memory.md has the figures.
 
 use std::time::Duration;
 

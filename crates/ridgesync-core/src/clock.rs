@@ -1,4 +1,4 @@
-//! The hybrid logical clock, and the stamps that follow a stamp from the future (journal/clocks.md).
+//! The hybrid logical clock, and the stamps that follow a stamp from the future (journal/decisions/clocks.md).
 
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! Minimum versions: reserved registers that keep a copy of a task pending until a field or its location is newer.
 //!
 //! A device writes them where it knows of a later version on another of its boards, the *source*, but must not join the
-//! two slots. They remove no value, so one that came from an unrelated item can be voided (journal/upgraded-tasks.md).
+//! two slots. They remove no value, so one that came from an unrelated item can be voided (journal/decisions/upgraded-tasks.md).
 
 use std::collections::BTreeSet;
 

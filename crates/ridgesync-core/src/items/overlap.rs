@@ -1,4 +1,4 @@
-//! Lets a device use a difference that starts at an earlier cut than its own (journal/archive-capacity.md).
+//! Lets a device use a difference that starts at an earlier cut than its own (journal/decisions/archive-capacity.md).
 //!
 //! Fields and location keys merge the same way however often they arrive. Tallies and counters are sums, so the
 //! device's own part of them is subtracted.

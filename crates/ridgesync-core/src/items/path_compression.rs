@@ -2,7 +2,7 @@
 //!
 //! A *compressed* slot knows of more moves and writes than its board's slices do. That changes what the board shows only
 //! if an older copy of the task arrives. The device then writes a repair in the same atomic step, which gives every
-//! holder the same knowledge (journal/forwarding-records.md).
+//! holder the same knowledge (journal/decisions/forwarding-records.md).
 
 use bytes::Bytes;
 use foldhash::HashMap;

@@ -55,7 +55,7 @@ impl Downloads {
     }
 
     /// Whether the visible cut waits until any peer's response ends. Each step before that would repeat repairs that
-    /// are still to arrive (journal/move-rules.md).
+    /// are still to arrive (journal/decisions/move-rules.md).
     pub fn delays_steps(&self, now: Time) -> bool {
         self.has_caused_repair && !self.has_ended_response && self.is_open(Download::Other, now)
     }

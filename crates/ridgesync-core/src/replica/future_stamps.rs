@@ -1,4 +1,4 @@
-//! Which items have a stamp that is ahead of the wall clock, on any board (journal/bug-fast-clock-on-other-item.md).
+//! Which items have a stamp that is ahead of the wall clock, on any board (journal/bugs/clocks.md#fast-clock-on-other-item).
 //!
 //! A write must beat each write that it follows, also one on a board that this device does not store. So a write to a
 //! task that has moved takes its wall time only if the log shows that nothing in its causal past has a later stamp for that task.

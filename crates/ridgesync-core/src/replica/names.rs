@@ -1,7 +1,7 @@
 //! Stores the board names that peers send, and what is known of their age.
 //!
 //! A name is *unconfirmed* if it has come without its stamp, or if it may be that of a written-off rename. A tablet asks
-//! the next archive for those (journal/bug-names-of-unknown-age.md).
+//! the next archive for those (journal/bugs/names.md#names-of-unknown-age).
 
 use super::Replica;
 use crate::items::BoardUpdate;

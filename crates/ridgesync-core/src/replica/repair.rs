@@ -63,7 +63,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Does one unit of extending the visible cut, and returns whether there was any. A tablet takes back the first step of a
-    /// download that needs a repair, and applies it with the rest, which probably has that repair (journal/move-rules.md).
+    /// download that needs a repair, and applies it with the rest, which probably has that repair (journal/decisions/move-rules.md).
     pub(super) fn extend_unless_repairs_may_arrive(&mut self, now: Time) -> Result<bool, StoreError> {
         if self.downloads.delays_steps(now) {
             return Ok(false);
@@ -280,7 +280,7 @@ fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, i
 }
 
 /// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
-/// due here is so only through the order of its slices, unless the archive is lost (journal/items-and-repair.md).
+/// due here is so only through the order of its slices, unless the archive is lost (journal/decisions/items-and-repair.md).
 fn has_deadline_passed(deadline_s: u64, archive_met_s: Option<u64>, wall_s: u64) -> bool {
     // A time that is further away than any delay was set before the wall clock jumped back.
     let is_pending = |time_s: u64| {

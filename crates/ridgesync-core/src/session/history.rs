@@ -1,7 +1,7 @@
 //! A part of the log in memory, in the columns that planning a response reads.
 //!
 //! A catch-up delivers about 4% of the entries that it spans, but needs the stamps and dependencies of all.
-//! An archive therefore keeps one [`History`] for all its sessions (journal/archive-planning.md).
+//! An archive therefore keeps one [`History`] for all its sessions (journal/decisions/archive-planning.md).
 
 use std::sync::Arc;
 

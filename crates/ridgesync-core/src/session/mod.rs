@@ -165,7 +165,7 @@ impl Session {
 
     /// Whether the host may wait for more bytes before it passes `bytes`, which have just arrived, to
     /// [`Session::receive`]. That holds in the middle of a long catch-up on an uplink, where a call and a flush for each
-    /// frame would double the CPU time (journal/tablet-cpu.md).
+    /// frame would double the CPU time (journal/decisions/tablet-cpu.md).
     pub fn postpone_input(&mut self, mut bytes: &[u8], now: Time) -> bool {
         let Channel { link, progress, .. } = &self.components.channel;
         // Batches are short at the start, which a short window needs, and at the end, which the user waits for.

@@ -1,4 +1,4 @@
-//! Fetches the names of the devices that may have made a lost move (journal/bug-lost-move-has-no-title.md).
+//! Fetches the names of the devices that may have made a lost move (journal/bugs/answers.md#lost-move-has-no-title).
 //!
 //! A slot does not record the author of a move. So a device keeps the latest unnamed authors of moves on its boards, and asks
 //! for their names once one of those boards has a lost move. A peer that lacks a name asks its own peers for it.

@@ -1,7 +1,7 @@
 //! What counts against the relay budget, and how much of it each kind of relay data may take.
 //!
 //! In descending priority, the kinds are entries on their way to an archive, boards and snapshots for other devices,
-//! and archived history. A request for one kind is limited only by the kinds above it (journal/relay-budget.md).
+//! and archived history. A request for one kind is limited only by the kinds above it (journal/decisions/relay-budget.md).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

@@ -2,7 +2,7 @@
 //!
 //! A metered uplink carries only the boards that its device knows to be needed, a gateway may have those only as state,
 //! and any relay may have dropped their history. A device that stays behind therefore asks all relays for its boards'
-//! history, and then for snapshots (journal/metered-delivery.md).
+//! history, and then for snapshots (journal/decisions/metered-delivery.md).
 
 use serde::{Deserialize, Serialize};
 

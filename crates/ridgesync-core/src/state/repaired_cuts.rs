@@ -1,6 +1,6 @@
 //! The cuts that an archive has shown. It repairs in the same step, so in such a cut each task's board has all its stamps.
 //!
-//! A device needs one only while a stamp is ahead of its clock (journal/bug-fast-clock-on-other-item.md).
+//! A device needs one only while a stamp is ahead of its clock (journal/bugs/clocks.md#fast-clock-on-other-item).
 
 use serde::{Deserialize, Serialize};
 

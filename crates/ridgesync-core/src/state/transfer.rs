@@ -1,6 +1,6 @@
 //! State transfers: differences without dots, which go straight to the boards instead of the log.
 //!
-//! They are smaller than the entries that they stand for (journal/net-differences.md), but leave a gap on the
+//! They are smaller than the entries that they stand for (journal/decisions/net-differences.md), but leave a gap on the
 //! active boards, and are valid only on top of exactly their base. One is staged until its last piece has arrived.
 
 use std::sync::{Arc, OnceLock};

@@ -1,4 +1,4 @@
-//! What a write-off means for the boards and the snapshots (journal/write-offs.md).
+//! What a write-off means for the boards and the snapshots (journal/decisions/write-offs.md).
 //!
 //! A written-off dot is an empty entry on every device. A device that still holds the entry whole *reissues* it
 //! under a dot that derives from the old one, so its content reaches every device once, as an ordinary entry.

@@ -547,7 +547,7 @@ fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(seed_count, RepairForm::Sparse);
 }
 
-/// An expected failure (journal/bug-repaired-loss-stays-on-mover.md).
+/// An expected failure (journal/bugs/answers.md#repaired-loss-stays-on-mover).
 #[test]
 #[should_panic(expected = "FalseConflict")]
 fn a_repair_still_marks_a_move_that_led_to_its_winner() {

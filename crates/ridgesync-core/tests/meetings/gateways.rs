@@ -340,7 +340,7 @@ fn a_relay_carries_the_requests_of_its_live_peers_once_it_has_room() {
     complete_excess_joins(0);
 }
 
-/// An expected failure: journal/bug-live-relay-drops-excess-joins.md.
+/// An expected failure: journal/bugs/joins.md#live-relay-drops-excess-joins.
 #[test]
 #[should_panic(expected = "open joins")]
 fn a_relay_carries_the_requests_that_its_live_peers_forward_once_it_has_room() {

@@ -323,7 +323,7 @@ fn a_live_session_renews_the_boards_of_the_peers_neighbors() {
     assert_eq!(network.fleet.get_count(tablet, 'A'), Some(1));
 }
 
-/// An open bug: journal/bug-small-meetings-never-measure-uplink.md.
+/// An open bug: journal/bugs/sessions.md#small-meetings-never-measure-uplink.
 #[test]
 #[should_panic(expected = "B of foreign history")]
 fn short_meetings_still_download_foreign_history_on_an_undeclared_uplink() {

@@ -1,5 +1,5 @@
 //! Differences that say less about departed tasks. No receiver may apply them: their lengths only bound what other
-//! item rules could save (journal/forwarding-records.md).
+//! item rules could save (journal/decisions/forwarding-records.md).
 
 use std::collections::HashSet;
 

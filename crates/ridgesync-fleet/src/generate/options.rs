@@ -135,7 +135,7 @@ pub struct GenerateOptions {
     /// In the final phase, let one tablet of every five crews carry their data to headquarters and back.
     ///
     /// Headquarters then sends the fleet's history to a twenty-fifth of the tablets, which lets `fleet run`
-    /// finish with thousands. It is off because it needs relays without faults. See journal/fleet-runs.md.
+    /// finish with thousands. It is off because it needs relays without faults. See journal/decisions/fleet-runs.md.
     #[arg(long, conflicts_with_all = ["faults_per_day", "relay_budget_bytes"])]
     pub final_relays: bool,
     /// Let no tablet ever meet headquarters, not even in the final phase. It needs --gateways or --couriers. With both,

@@ -22,7 +22,7 @@ pub struct RunArguments {
     /// gateway or courier its sessions with tablets.
     ///
     /// A fleet of thousands then runs several times faster, and a delay can be wrong by this much. The
-    /// default, 0, keeps the schedule's exact order. See journal/fleet-runs.md.
+    /// default, 0, keeps the schedule's exact order. See journal/decisions/fleet-runs.md.
     #[arg(long, value_name = "SECONDS", default_value_t = 0, conflicts_with = "real_time")]
     pub reorder_window_s: u32,
     /// The most sessions that an archive, gateway or courier runs at once in compressed time.

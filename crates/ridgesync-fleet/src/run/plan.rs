@@ -3,7 +3,7 @@
 //! In compressed time a contact is played as sessions that run to completion: one when it opens, and
 //! more only if data can have reached one of its ends since. Before a contact closes, such data is pulled
 //! towards it over all open contacts, so whatever could flow live has arrived by then. See
-//! journal/fleet-runs.md.
+//! journal/decisions/fleet-runs.md.
 
 use std::collections::HashMap;
 

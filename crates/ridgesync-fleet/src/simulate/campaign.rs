@@ -34,7 +34,7 @@ pub struct CampaignArguments {
     #[arg(long, conflicts_with_all = ["relays_only", "backlogs"])]
     pub seasons: bool,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
-    /// take more than the one round trip that the checker allows. See journal/round-trip-check.md.
+    /// take more than the one round trip that the checker allows. See journal/decisions/round-trip-check.md.
     #[arg(long)]
     pub deadlines: bool,
     /// Stop after this many seeds have failed.

@@ -15,7 +15,7 @@ use super::sampling_codec::SamplingCodec;
 use super::time::{Micros, NEVER, SECOND, to_seconds};
 use crate::history::{CatchUp, Traffic};
 
-/// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).
+/// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/decisions/tls.md).
 const HANDSHAKE_LENGTHS: [u64; 5] = [0, 0, 192, 534, 368];
 
 /// The header, content type and authentication tag of a TLS record.

@@ -1,6 +1,6 @@
 //! Mutual TLS 1.3 with the fewest bytes: one key share, one signature scheme, one certificate a side.
 //!
-//! Session tickets are off. journal/tls.md has the byte counts with and without them.
+//! Session tickets are off. journal/decisions/tls.md has the byte counts with and without them.
 
 use std::fmt;
 use std::sync::Arc;

@@ -1,4 +1,4 @@
-//! The wire codec, with the work on a long bulk frame spread over threads (journal/relay-throughput.md).
+//! The wire codec, with the work on a long bulk frame spread over threads (journal/decisions/relay-throughput.md).
 
 use std::sync::OnceLock;
 

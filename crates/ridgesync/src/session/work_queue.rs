@@ -1,4 +1,4 @@
-//! Decides which session computes next (journal/archive-capacity.md).
+//! Decides which session computes next (journal/decisions/archive-capacity.md).
 //!
 //! Every call into the protocol holds a [`Permit`]. A *short* call takes input and writes frames that exist already,
 //! and goes first. A call that plans or encodes waits for the more urgent ones, and then runs to the end of its

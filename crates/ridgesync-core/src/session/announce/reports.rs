@@ -1,4 +1,4 @@
-//! Sends this device's report, and carries other devices' reports towards archives (journal/device-reports.md).
+//! Sends this device's report, and carries other devices' reports towards archives (journal/decisions/device-reports.md).
 //!
 //! A device reports to each peer that relays, once its own boards are current. It passes other devices' reports only
 //! to a *collector*: an archive, a gateway, or a relay without boards.

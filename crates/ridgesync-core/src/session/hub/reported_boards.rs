@@ -1,7 +1,7 @@
 //! On an archive, the boards that each device has reported, from which it completes a tablet's neighborhood.
 //!
 //! A relay can bring a tablet up to date only if it carries every one of that tablet's boards. Without this, a few boards
-//! of a crew that it has not heard of block all the others (journal/neighborhood-completion.md).
+//! of a crew that it has not heard of block all the others (journal/decisions/neighborhood-completion.md).
 
 use std::collections::BTreeMap;
 

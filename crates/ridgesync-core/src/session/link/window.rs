@@ -2,7 +2,7 @@
 //!
 //! The window reacts to delay, so relay data also yields to other devices' catch-ups on a shared link. On a local
 //! link it follows the delay itself. On an uplink it follows the highest recent delivery rate, because there a lost
-//! packet delays everything behind it as a queue would (journal/lossy-links.md).
+//! packet delays everything behind it as a queue would (journal/decisions/lossy-links.md).
 
 use std::collections::VecDeque;
 

@@ -53,7 +53,7 @@ fn list_headers(dots: &DotSet, store: &dyn StoreReader) -> Result<Vec<(Stamp, Do
 ///
 /// The causal past of this device's own entries comes first, then the other unarchived entries, both in
 /// stamp order. Archived ones follow grouped by writer, which compresses best. An archive would hold those back, so
-/// it gets all entries in a causal order (journal/hold-back.md).
+/// it gets all entries in a causal order (journal/decisions/hold-back.md).
 pub struct EntrySource {
     /// The sets that give the order, each with whether its entries are sorted by stamp.
     classes: VecDeque<(DotSet, bool)>,

@@ -1,4 +1,4 @@
-//! Hands an archive's repair entries to tablets, so that they become archived early (journal/repair-custody.md).
+//! Hands an archive's repair entries to tablets, so that they become archived early (journal/decisions/repair-custody.md).
 //!
 //! Until another device stores it, such an entry must be sent whole, with all earlier ones. So a long response
 //! starts with them, and a backlog is divided among the sessions instead of being sent to each.

@@ -1,4 +1,4 @@
-//! Encodes one state transfer for all waiting requesters with about the same boards (journal/archive-capacity.md).
+//! Encodes one state transfer for all waiting requesters with about the same boards (journal/decisions/archive-capacity.md).
 //!
 //! Crew mates show the same archived cut, and each a few entries beyond it. The transfer starts at that cut, and each
 //! subtracts its own entries. That costs bytes, so it is used only while requests queue for the CPU.

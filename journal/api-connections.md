@@ -1,28 +1,0 @@
-# Half-closed clients, JSON memory and exact numbers
-
-## Half-close
-
-hyper cancels a request when its client ends the stream. Of 20 half-closed requests 18 took effect and none got a response.
-
-| option | result |
-|---|---|
-| `half_close(true)` alone | Closing the connection no longer ends a meeting, which the console and Ctrl-C rely on. |
-| Cancel only `/v1/sync` at the end of the stream | A half-closing client can never sync. |
-| Send `100 Continue` once a request with an ended stream has run for 200 ms | Chosen. A closed socket answers with a reset, and a half-closed one does not. `102` was rejected because Python's `http.client` skips only 100. |
-
-A client that half-closes and later goes away is not noticed until the response. HTTP/1.0 gets no interim response.
-
-## JSON
-
-serde buffers a tagged enum, so a refused body of 16 MB took 270 MB. A hand-written `Deserialize` for `Operation` would fix that body, but not 1.4
-million valid fields, nor other endpoints. One lexical pass before the parser bounds every body at 300,000 values, which is about what fits in a
-transaction of 1 MiB.
-
-The same pass sees each number's text, which serde has already rounded when a visitor gets it. `arbitrary_precision` would change every
-`serde_json` user in an embedding app. The rules that were considered:
-
-| refuse a number if | wrong for |
-|---|---|
-| It is an integer beyond 64 bits | `9007199254740993.0` and `1e-400` still change. JavaScript prints 1e20 as an integer. |
-| It differs from the shortest form of its double | `0.10000000000000001`, which C's `%.17g` prints for 0.1. |
-| It is neither the shortest form nor, with a fraction or exponent, a correct rounding of its double | Chosen. |

@@ -1,45 +1,0 @@
-# Write-offs
-
-## Problem
-
-In 0.3.0 an archive stored an empty entry for a written-off dot only if it lacked the entry, and tablets took new snapshots
-from an archive. The review found five faults: two archives stayed different if one got the entry before the notice, a join during
-the notice kept the lost effects, tablets behind gateways never converged, a later addition to a lost create vanished, and a lost
-entry without dependents was never named.
-
-## Options
-
-| Option | Verdict |
-|---|---|
-| The write-off is final, and an archive that shows the entry rebuilds its boards | Converges, but destroys a saved transaction whose author was only offline. |
-| Content is never removed: each board lists the dots that it applied as empty, and late content is patched in | Needs a second delivery path beside cuts. A tablet that has the effects only from a snapshot has no slice to offer, so snapshots stay necessary anyway. |
-| Salvage each surviving slice by itself | Shows half a transaction: a salvaged departure without its arrival loses the task. |
-| The author commits the content again as a new transaction | Counts twice if the author is restored from a backup, and does not help when only an archive has the copy. |
-| **The dot is empty everywhere, and whoever holds it whole reissues it under a dot derived from the old one** | Chosen. |
-
-The derived dot makes all reissues of one entry the same entry, so the ordinary log delivers it exactly once. A holder that shows the
-original adds the reissue to its cut without applying it, so neither the author nor an archive recomputes anything. A snapshot names the
-write-offs in its cut, so any peer can serve it. An archive gives a slot with edits but no location a create with the lowest stamp, or a repair.
-
-## What failed
-
-The model test with write-offs of late and lost entries found these, within 300 seeds each:
-
-- A placeholder has stamp 0, so a step sent it before its predecessor. Steps now never send one, and each device keeps its own.
-- Dictionaries differed when the notice arrived between a request and its plan, or after a session had cached the boards. A flag for the
-  first request did not suffice; the request now carries a digest of the write-offs.
-
-With the new sessions, 2 of about 330 seeds had a relay that asked for the same snapshots without end, since pieces that it had dropped again
-counted as progress. The audit found a task that stayed pending for a value in a written-off entry; an archive now removes that field, for good.
-
-Reasoning found two more:
-
-- A reissue pushed before the notice would count twice, so the replica drops it until the notice is there.
-- I wanted to spare the snapshots of tablets whose boards the entry did not touch. But their heads can follow another entry only through
-  the written-off one, whose placeholder has no dependencies, and a joiner would then apply that entry twice. So every tablet that has passed
-  the dot without holding it whole takes snapshots, as in 0.3.0.
-
-Treating every write-off of a 0.3.0 tablet as new dropped the only snapshot of a left board in the upgrade fixture. Such a tablet now takes
-snapshots only if a reissue appears, which is the case in which its archives disagreed.
-
-Showing a slot without a location would have been simpler than the archive's create, but a late edit of an expired slot looks the same.
