@@ -32,8 +32,6 @@ pub enum Delivery {
     Cut(KnownCut),
     /// A state transfer without any slots yet. It replaces the staged one.
     TransferStarted(Box<StateTransfer>),
-    /// The staged transfer or its next piece comes from release 0.4.0, so its heads and stamps may be wrong.
-    TransferUnverified,
     /// The next slots of a state transfer.
     TransferPiece {
         /// Names the transfer.
@@ -55,8 +53,6 @@ pub enum Delivery {
     CopiesAssigned(DotSet),
     /// The peer is to keep the second copy of these entries of this archive.
     CopyHolder(DeviceId, DotSet),
-    /// The refill requests of this device are a tablet's.
-    RefillingTablet(DeviceId),
     /// Boards whose names the peer has.
     PeerNames(crate::BoardSet),
     /// Entries that the peer stores.

@@ -183,11 +183,16 @@ impl BoardMirror {
     }
 
     fn open_content(&mut self, view: &View) -> Option<Content> {
+        self.open_content_with(view, |record| view.ends_board_update(record))
+    }
+
+    /// The file's content as that of `view`, if `is_end` accepts its last record.
+    fn open_content_with(&mut self, view: &View, is_end: impl Fn(&[u8]) -> bool) -> Option<Content> {
         let bytes = read_intact_content(&self.path).ok()?;
         self.full_disk_offset = find_full_disk_offset(&bytes);
         let (_, length) = split_records(&bytes)
             .last()
-            .filter(|(record, length)| *length == bytes.len() as u64 && view.ends_board_update(record))?;
+            .filter(|(record, length)| *length == bytes.len() as u64 && is_end(record))?;
         let (_, first_update_length) =
             split_records(&bytes).find(|(record, _)| View::is_update_end(record))?;
         let file = open_private_file(&self.path).ok()?;
@@ -199,7 +204,7 @@ impl BoardMirror {
         let earlier = read_board_mirror(self.path.parent()?, self.device).ok()??;
         let is_earlier = earlier.visible_cut().is_subset(view.visible_cut())
             && earlier.archived_cut().is_subset(view.archived_cut());
-        self.open_content(&earlier).filter(|_| is_earlier)
+        self.open_content_with(&earlier, View::is_update_end).filter(|_| is_earlier)
     }
 
     fn rewrite_file(&mut self, view: &View) -> io::Result<()> {

@@ -1,24 +1,70 @@
-//! Reads the state, the boards and the journal of store formats 2 and 3.
+//! Reads the state, the boards, the journal and the board mirror of store formats 2 to 5.
 //!
-//! `store3` has frozen copies of their types, and `convert` gives the present value for each. The converted
-//! journal is replayed by the present code. The first flush then replaces all three tables in one
-//! transaction. If a full disk prevents that, the journal continues in the present format until a save point fits.
+//! `store3` and `store5` have frozen copies of their types, and `convert3` and `convert5` give the present value for each.
+//! The converted journal is replayed by the present code. The first flush then writes a save point. If a full disk prevents
+//! that, the journal continues in the present format until one fits.
 
-mod convert;
+mod convert3;
+mod convert5;
+mod origin_ids;
 mod store3;
+mod store5;
 
-use self::convert::OriginIds;
+pub(crate) use self::convert5::convert_board_mirror_record;
+use self::origin_ids::OriginIds;
 use crate::dot_set::WriterTable;
-use crate::state::{Counters, Event, SavedBoard, State, StoredFormat, take_value};
+use crate::state::{
+    Counters, Event, PresentFormat, SavedBoard, State, StoredFormat, read_save_point, take_value,
+};
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
+use crate::{BoardId, BoardSet};
 
-/// The decoder of formats 2 and 3.
-#[derive(Default)]
-pub(crate) struct ReleasedFormat {
+/// The decoder of formats 4 and 5.
+pub(crate) struct Format5 {
     origin_ids: OriginIds,
 }
 
-impl StoredFormat for ReleasedFormat {
+impl Default for Format5 {
+    fn default() -> Self {
+        Self { origin_ids: OriginIds::new(convert5::compute_stored_id) }
+    }
+}
+
+impl StoredFormat for Format5 {
+    fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
+        read_save_point(store, store5::STATE_KEY, |table, mut bytes| {
+            let stored = table.use_for_serde(|| take_value(&mut bytes))?;
+            let added = (!bytes.is_empty()).then(|| table.use_for_serde(|| take_value(&mut bytes)));
+            convert5::convert_state(stored, added.transpose()?.unwrap_or_default(), &mut self.origin_ids)
+        })
+    }
+
+    fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError> {
+        PresentFormat.decode_board(bytes)
+    }
+
+    fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError> {
+        take_value::<store5::Counters>(record).map(Counters::from)
+    }
+
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
+        let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
+        convert5::convert_event(stored, state, &mut self.origin_ids)
+    }
+}
+
+/// The decoder of formats 2 and 3.
+pub(crate) struct Format3 {
+    origin_ids: OriginIds,
+}
+
+impl Default for Format3 {
+    fn default() -> Self {
+        Self { origin_ids: OriginIds::new(convert3::compute_stored_id) }
+    }
+}
+
+impl StoredFormat for Format3 {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
         let Some(bytes) = store.get_value(Table::State, store3::STATE_KEY)? else { return Ok(None) };
         // With the table first, at most one set at a time has a range for each writer.
@@ -26,27 +72,46 @@ impl StoredFormat for ReleasedFormat {
         let extensions = Vec::from_iter(WriterTable::EMPTY.find_extension(&{ visible }.0));
         let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
         let stored = table.use_for_serde(|| take_value(&mut &bytes[..]))?;
-        let mut state = convert::convert_state(stored, &mut self.origin_ids)?;
+        let mut state = convert3::convert_state(stored, &mut self.origin_ids)?;
         state.volatile.writer_table = table;
         state.volatile.unsaved_table_extensions = extensions.into();
         Ok(Some(state))
     }
 
     fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError> {
-        convert::convert_board(postcard::from_bytes(bytes).map_err(describe_damage)?)
+        convert3::convert_board(postcard::from_bytes(bytes).map_err(describe_damage)?)
     }
 
     fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError> {
         take_value::<store3::Counters>(record).map(Counters::from)
     }
 
-    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError> {
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
         while let Some(extension) = state.find_table_extension() {
             state.extend_writer_table(extension)?;
         }
         let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
-        convert::convert_event(stored, state, &mut self.origin_ids)
+        convert3::convert_event(stored, state, &mut self.origin_ids).map(Some)
     }
+}
+
+/// Returns `boards`, if each that is not shown from its retained (`true`) snapshot has a staged one.
+fn check_installed_boards(
+    boards: Vec<(BoardId, bool)>,
+    state: &State,
+) -> Result<Vec<(BoardId, bool)>, StoreError> {
+    match boards
+        .iter()
+        .all(|&(board, is_retained)| is_retained || state.snapshots.get_staged(board).is_some())
+    {
+        true => Ok(boards),
+        false => Err(describe_damage("an installed snapshot has an unknown origin")),
+    }
+}
+
+/// The event in place of a piece whose origin is unknown. A peer sends the snapshot again.
+fn drop_staged_snapshot(board: BoardId) -> Event {
+    Event::SnapshotsDropped { staged: BoardSet::from_iter([board]), retained: BoardSet::default() }
 }
 
 /// Completes `state` after the last event of format 2 or 3, since snapshots in the journal can show written-off entries.
@@ -54,7 +119,12 @@ pub(crate) fn finish_conversion(state: &mut State) {
     state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
 }
 
-/// Stages the removal of the rows that the first save point of the present format does not replace.
+/// Stages the removal of the state of format 4 or 5. Its boards and its writer table stay valid.
+pub(crate) fn remove_released_state(store: &mut impl Store) -> Result<(), StoreError> {
+    store.put_value(Table::State, store5::STATE_KEY, None)
+}
+
+/// Stages the removal of the rows of format 2 or 3 that the first save point of the present format does not replace.
 pub(crate) fn remove_released_rows(store: &mut impl Store) -> Result<(), StoreError> {
     [Table::State, Table::Boards, Table::Baselines].into_iter().try_for_each(|table| store.clear_table(table))
 }

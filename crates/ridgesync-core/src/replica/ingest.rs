@@ -53,8 +53,6 @@ impl<S: Store> Replica<S> {
                 transfer.age = transfer.age.map(|age| limit_age(age, wall_s));
                 self.record(Event::TransferStarted(transfer))
             }
-            Delivery::TransferUnverified if state.added.unverified.has_transfer => Ok(()),
-            Delivery::TransferUnverified => self.record(Event::TransferUnverified),
             Delivery::TransferPiece { transfer_id, start, piece } => {
                 self.stage_transfer_piece(transfer_id, &start, piece)
             }
@@ -72,7 +70,6 @@ impl<S: Store> Replica<S> {
                 Ok(())
             }
             Delivery::CopyHolder(device, dots) => self.record(Event::CopiesAssigned(device, dots)),
-            Delivery::RefillingTablet(device) => self.record(Event::RefillingTabletLearned(device)),
             Delivery::PeerNames(boards) => self.record(Event::NamesShared(boards)),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),

@@ -148,7 +148,7 @@ impl<S: Store> Replica<S> {
         if replica.state.needs_upgrade() {
             replica.convert_store()?;
         }
-        if replica.state.needs_upgrade() && replica.state.volatile.needs_first_save_point {
+        if replica.state.needs_upgrade() {
             replica.state.volatile.is_first_save_point_deferred = true;
             replica.unconverted_boards = None;
             replica.publish_state();
@@ -345,14 +345,17 @@ impl<S: Store> Replica<S> {
         self.flushed = View(Arc::new(self.state.clone()));
     }
 
-    /// Stages the first event of this release in a store that an earlier one wrote.
+    /// Stages the first events of this release in a store that an earlier one wrote.
     fn record_upgrade(&mut self) -> Result<(), StoreError> {
+        if self.state.predates_format_5() {
+            self.record(Event::UpgradedToFormat5)?;
+        }
         if self.state.needs_upgrade() { self.record(Event::StoreUpgraded) } else { Ok(()) }
     }
 
     /// Applies `event` and stages it for the journal.
     fn record(&mut self, event: Event) -> Result<(), StoreError> {
-        if !matches!(event, Event::StoreUpgraded) {
+        if !matches!(event, Event::UpgradedToFormat5 | Event::StoreUpgraded) {
             self.record_upgrade()?;
         }
         if self.store.is_persistent() {

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Replica, ReplicaConfig};
-use crate::migration::{ReleasedFormat, finish_conversion, remove_released_rows};
+use crate::migration::{Format3, Format5, finish_conversion, remove_released_rows, remove_released_state};
 use crate::serialization::serialize;
 use crate::state::{Event, PresentFormat, STORE_FORMAT_VERSION, SavedBoard, State, StoredFormat};
 use crate::store::{Store, StoreError, Table, describe_damage};
@@ -23,8 +23,12 @@ const REPLAY_COUNT_PER_BOARD: u64 = 16;
 /// One call of [`Replica::save_boards`] writes about this many bytes.
 const SAVED_BOARDS_LENGTH: usize = 256 << 10;
 
-/// Ends the key of a journal record of the present format that follows a save point of format 2 or 3.
-const PRESENT_FORMAT_SUFFIX: &[u8] = &[5];
+/// Ends the key of each journal record of the present format.
+const PRESENT_FORMAT_SUFFIX: &[u8] = &[STORE_FORMAT_VERSION as u8];
+
+/// Ends the key of a record of format 5 that follows a save point of format 2 or 3. Any other released record has no suffix,
+/// and the format of the save point.
+const FORMAT_5_SUFFIX: &[u8] = &[5];
 
 type SavedBoards = BTreeMap<BoardId, SavedBoard>;
 
@@ -86,6 +90,7 @@ impl<S: Store> Replica<S> {
         for board in unsaved_boards {
             self.write_board(board)?;
         }
+        remove_released_state(&mut self.store)?;
         self.state.write_to(&mut self.store)
     }
 
@@ -111,8 +116,9 @@ impl<S: Store> Replica<S> {
         if self.store.is_persistent() {
             self.store.mirror_state(self.state.list_recovery_changes(&self.flushed.0));
         }
+        let is_first = self.state.volatile.needs_first_save_point || self.flushed.0.needs_upgrade();
         // The record of a first catch-up lists every writer in each of its sets.
-        if self.state.volatile.needs_first_save_point && !self.state.volatile.is_first_save_point_deferred
+        if is_first && !self.state.volatile.is_first_save_point_deferred
             || self.journal_record.len() as u64 > MAX_JOURNAL_BYTES && self.has_table_grown()
         {
             return self.write_save_point();
@@ -126,12 +132,9 @@ impl<S: Store> Replica<S> {
         let volatile = &mut self.state.volatile;
         volatile.journal_length += 1;
         volatile.journal_bytes += record.len() as u64;
-        let mut key = volatile.journal_length.to_be_bytes().to_vec();
-        if volatile.needs_first_save_point {
-            key.extend(PRESENT_FORMAT_SUFFIX);
-            if self.flushed.0.needs_upgrade() {
-                self.store.clear_table(Table::Baselines)?;
-            }
+        let key = [&volatile.journal_length.to_be_bytes(), PRESENT_FORMAT_SUFFIX].concat();
+        if volatile.needs_first_save_point && self.flushed.0.predates_format_5() {
+            self.store.clear_table(Table::Baselines)?;
         }
         self.store.put_value(Table::Journal, &key, Some(&record))
     }
@@ -141,7 +144,11 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     if let Some(state) = PresentFormat.read_state(store)? {
         return recover_state(state, &mut PresentFormat, config, store);
     }
-    let mut format = ReleasedFormat::default();
+    let mut format = Format5::default();
+    if let Some(state) = format.read_state(store)? {
+        return recover_state(state, &mut format, config, store);
+    }
+    let mut format = Format3::default();
     let create_state = || State { device: config.device, is_archive: config.is_archive, ..State::default() };
     let saved_state = format.read_state(store)?;
     let has_save_point = saved_state.is_some();
@@ -175,6 +182,7 @@ fn recover_state(
     reset_boards(&mut state, &active, &saved_boards)?;
     let mut records = Vec::new();
     store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
+    let mut format_5 = Format5::default();
     for (key, record) in records {
         state.volatile.journal_length += 1;
         state.volatile.journal_bytes += record.len() as u64;
@@ -184,13 +192,18 @@ fn recover_state(
                 state.volatile.journal_length
             )));
         };
-        let result = if suffix == PRESENT_FORMAT_SUFFIX {
-            if !std::mem::replace(&mut state.volatile.is_first_save_point_deferred, true) {
-                finish_conversion(&mut state);
+        if !suffix.is_empty()
+            && state.volatile.needs_first_save_point
+            && !std::mem::replace(&mut state.volatile.is_first_save_point_deferred, true)
+        {
+            finish_conversion(&mut state);
+        }
+        let result = match suffix {
+            PRESENT_FORMAT_SUFFIX => {
+                replay_record(&mut state, &mut PresentFormat, &record, &saved_boards, store)
             }
-            replay_record(&mut state, &mut PresentFormat, &record, &saved_boards, store)
-        } else {
-            replay_record(&mut state, format, &record, &saved_boards, store)
+            FORMAT_5_SUFFIX => replay_record(&mut state, &mut format_5, &record, &saved_boards, store),
+            _ => replay_record(&mut state, format, &record, &saved_boards, store),
         };
         result.map_err(|error| match error {
             StoreError::DamagedEntries(_) => describe_damage(error),
@@ -239,7 +252,7 @@ fn replay_record(
 ) -> Result<(), StoreError> {
     let counters = format.take_counters(&mut record)?;
     while !record.is_empty() {
-        let event = format.take_event(&mut record, state)?;
+        let Some(event) = format.take_event(&mut record, state)? else { continue };
         if let Event::BoardsSaved(boards) = &event {
             reset_boards(state, boards, saved_boards)?;
         }

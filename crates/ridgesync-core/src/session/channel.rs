@@ -89,11 +89,6 @@ impl Peer {
         std::mem::replace(&mut self.unconfirmed_dots, remaining) != self.unconfirmed_dots
     }
 
-    /// Whether its `Hello` has arrived, with the bit `feature`.
-    pub fn has_feature(&self, feature: u64) -> bool {
-        self.hello.as_ref().is_some_and(|hello| hello.features & feature != 0)
-    }
-
     /// Whether it downloads relay data.
     pub fn is_relaying(&self) -> bool {
         self.hello.as_ref().is_some_and(|hello| hello.relay)

@@ -193,11 +193,6 @@ impl Components {
                 self.gossip.record_join_request(&request, inputs);
                 channel.deliveries.push(Delivery::JoinRequest(request));
             }
-            Message::TabletRefillRequest(request) => {
-                let is_known = inputs.state.added.refilling_tablets.contains(&request.archive);
-                channel.deliveries.extend((!is_known).then_some(Delivery::RefillingTablet(request.archive)));
-                self.route_message(Message::RefillRequest(request), inputs)?;
-            }
             Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {
                 self.gossip.record_refill_request(archive, time_s);
                 let (request, is_direct) =
@@ -322,9 +317,6 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
-            if peer.hello.is_some() && !peer.has_feature(wire::features::DIRECTORY_PARTS) {
-                channel.known_directory = inputs.state.directory.clone();
-            }
             if may_fetch && !self.is_serving_only && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::channel::{Channel, Inputs, Peer};
-use super::wire::{Message, features};
+use super::wire::Message;
 use crate::items::{Conflict, Effect, parse_slice};
 use crate::peer_cache::CacheKey;
 use crate::state::State;
@@ -121,7 +121,7 @@ impl MoverNames {
         if !has_finished
             || self.is_awaiting
             || self.names.is_none()
-            || !peer.has_feature(features::DEVICE_NAMES)
+            || peer.hello.is_none()
             || self.checked_view.as_ref().is_some_and(|view| view.is_same(inputs.view))
             || (channel.progress.is_complete && (!inputs.config.is_live || now_ms < self.next_check_ms))
         {

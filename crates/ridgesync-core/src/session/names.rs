@@ -1,7 +1,7 @@
 //! The responses to `Names` and `Renames`.
 
-use super::channel::{Inputs, Peer};
-use super::wire::{Response, deserialize, features};
+use super::channel::Inputs;
+use super::wire::{Response, deserialize};
 use crate::peer_cache::{NameStamps, UNKNOWN_STAMP, load_name_stamps, load_stamped_boards};
 use crate::serialization::serialize;
 use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
@@ -30,15 +30,14 @@ fn find_doubtful_labels(inputs: &Inputs<'_>) -> BoardSet {
 
 /// The whole response with the names of `boards`. It has no pages, because `Request::Names(None)` cannot say which
 /// names an earlier page has brought. The stamps of a frame's names follow them, if they have any.
-pub(super) fn encode_names(inputs: &Inputs<'_>, peer: &Peer, boards: &BoardSet) -> Vec<Response> {
+pub(super) fn encode_names(inputs: &Inputs<'_>, boards: &BoardSet) -> Vec<Response> {
     // An archive takes renames only from entries, and needs the first name if those are written off.
     let (state, is_peer_archive) = (inputs.state, inputs.config.is_peer_archive);
     let get_first_name = |board| state.get_first_name(board).filter(|_| is_peer_archive);
     let names: Vec<(BoardId, &str)> =
         boards.iter().map(|board| (board, get_first_name(board).unwrap_or(&state.names[&board]))).collect();
-    let has_stamps = !names.is_empty() && peer.has_feature(features::RENAMES);
     let mut all_stamps = NameStamps::new();
-    if has_stamps {
+    if !names.is_empty() {
         all_stamps = load_name_stamps(inputs.store);
         let doubtful = find_doubtful_labels(inputs);
         let labeled = state.list_rename_stamps().filter(|(board, _)| get_first_name(*board).is_none());

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use imbl::OrdMap;
 
 use super::channel::{Channel, Inputs, Peer};
-use super::wire::{Message, features};
+use super::wire::Message;
 use crate::serialization::compute_hash;
 use crate::state::State;
 use crate::{DecodeError, Delivery, Notice, SignedNotice};
@@ -54,7 +54,7 @@ impl NoticeExchange {
             Some(settled) => settled.len() == state.notices.len(),
             None => hello.notice_digest == compute_notice_digest(state),
         };
-        let is_settled = is_known || self.send_unknown_notices(inputs, peer, channel);
+        let is_settled = is_known || self.send_unknown_notices(inputs, channel);
         if is_settled {
             (self.settled, self.exchanged) = (Some(state.notices.clone()), BTreeSet::new());
         }
@@ -62,7 +62,7 @@ impl NoticeExchange {
     }
 
     /// Returns whether none remains.
-    fn send_unknown_notices(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) -> bool {
+    fn send_unknown_notices(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
         let (state, mut is_finished) = (inputs.state, true);
         let is_known = |notice| {
             self.exchanged.contains(notice)
@@ -72,7 +72,6 @@ impl NoticeExchange {
             state.notices.values().filter(|signed| !is_known(&signed.notice)).cloned().collect();
         if self.settled.is_none()
             && (self.has_sent_summary || due.len() > inputs.get_tuning().max_unsummarized_notice_count)
-            && peer.has_feature(features::NOTICE_SUMMARY)
         {
             self.send_summary(state, channel);
             let Some(peer_summary) = &self.peer_summary else { return false };

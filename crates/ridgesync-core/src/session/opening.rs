@@ -4,7 +4,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
-use super::wire::{Base, BaselineSets, Hello, Message, Mismatch, features};
+use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
 use crate::peer_cache::CacheKey;
 use crate::{DotSet, ProtocolPath};
 
@@ -32,7 +32,7 @@ impl Opening {
     pub fn start(inputs: &Inputs<'_>, partial_frames: &[(u64, u32)], channel: &mut Channel) -> Self {
         let Inputs { state, store, config, now, .. } = *inputs;
         channel.send(Message::Hello(Hello {
-            features: features::SUPPORTED,
+            features: 0,
             relay: inputs.is_relaying(),
             is_courier: config.is_courier,
             is_metered: config.is_metered,

@@ -1,4 +1,4 @@
-//! The durable fields that store format 5 adds to those of format 4.
+//! The durable fields that store format 4 lacks.
 
 use serde::{Deserialize, Serialize};
 
@@ -6,12 +6,12 @@ use super::State;
 use super::verification::Unverified;
 
 /// The version of the schema and of every stored encoding.
-pub const STORE_FORMAT_VERSION: u32 = 5;
+pub const STORE_FORMAT_VERSION: u32 = 6;
 
-/// It follows the other fields of [`State`] in a save point. A store of an earlier format has the default.
+/// A store of format 4 or lower has the default.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AddedState {
-    /// [`STORE_FORMAT_VERSION`], or 0 until the first flush of a store that an earlier release wrote.
+    /// [`STORE_FORMAT_VERSION`], from the first flush of this release on. Until then it is 5, or 0 for any lower format.
     pub saved_format: u32,
     /// The wall time from which the lifetime of each device's open refill request counts.
     pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
@@ -35,8 +35,6 @@ pub(crate) struct AddedState {
     pub copy_holders: super::second_copies::CopyHolders,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     pub has_counted_foreign_bytes: bool,
-    /// The devices whose refill requests are not those of an archive.
-    pub refilling_tablets: imbl::OrdSet<crate::DeviceId>,
     /// The version of this device's latest join request. Peers can keep that request after it has expired here.
     pub join_request_version: crate::Stamp,
     /// The union of the visible cuts that [`Event::VisibleCutLowered`](super::Event) has replaced.
@@ -54,5 +52,10 @@ impl State {
     /// Whether an earlier release wrote this state, which [`Event::StoreUpgraded`](super::Event) ends.
     pub fn needs_upgrade(&self) -> bool {
         self.added.saved_format < STORE_FORMAT_VERSION
+    }
+
+    /// Whether release 0.4.0 or an earlier one wrote this state, and its boards are not yet marked as unverified.
+    pub fn predates_format_5(&self) -> bool {
+        self.added.saved_format < 5
     }
 }

@@ -12,15 +12,19 @@ use serde::{Deserialize, Serialize};
 
 use super::{BoardLabel, Counters, Origin, Piece, STORE_FORMAT_VERSION, State};
 use crate::items::{Birth, BoardMap, BoardState, Slot};
+use crate::migration::convert_board_mirror_record;
 use crate::serialization::{compute_hash, serialize};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice, View};
 
 /// The most ranges in one record.
 const MAX_RANGE_COUNT: usize = 1_024;
 
-/// The variant order is part of the disk format.
+/// The first byte of each record. Those of format 5 begin with a variant index below 12, so one file can have both.
+const RECORD_PREFIX: u8 = 0x80 | STORE_FORMAT_VERSION as u8;
+
+/// `End` must stay first. The variant order is part of the disk format.
 #[derive(Serialize, Deserialize)]
-enum Record<'a> {
+pub(crate) enum Record<'a> {
     End(Box<Summary>),
     /// Dots that enter the visible (0) or the archived (1) cut.
     Dots(usize, Vec<DotRange>),
@@ -41,20 +45,27 @@ enum Record<'a> {
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
 #[derive(Serialize, Deserialize)]
-struct Summary {
-    device: DeviceId,
-    dependencies: DotSet,
-    unforwarded: Vec<DotRange>,
-    counters: Counters,
-    content_hash: u64,
+pub(crate) struct Summary {
+    pub saved_format: u32,
+    pub device: DeviceId,
+    pub dependencies: DotSet,
+    pub unforwarded: Vec<DotRange>,
+    pub counters: Counters,
+    pub content_hash: u64,
 }
 
 /// What else is known about the boards and the retained snapshots. It seldom changes.
 #[derive(Serialize, Deserialize)]
-struct Flags {
-    write_offs: [DotSet; 3],
-    board_sets: [BoardSet; 4],
-    unverified_retained: OrdSet<BoardId>,
+pub(crate) struct Flags {
+    pub write_offs: [DotSet; 3],
+    pub board_sets: [BoardSet; 4],
+    pub unverified_retained: OrdSet<BoardId>,
+}
+
+impl Record<'_> {
+    fn encode(&self) -> Vec<u8> {
+        serialize(&(RECORD_PREFIX, self))
+    }
 }
 
 impl View {
@@ -65,7 +76,7 @@ impl View {
         let mut has_changed = previous.is_none();
         state.list_changes(&earlier, &mut |record| {
             has_changed = true;
-            emit(&serialize(&record));
+            emit(&record.encode());
         });
         let end = state.encode_end();
         if has_changed || end != earlier.encode_end() {
@@ -75,7 +86,7 @@ impl View {
 
     /// Whether `record` is the last of an update.
     pub fn is_update_end(record: &[u8]) -> bool {
-        matches!(postcard::from_bytes(record), Ok(Record::End(_)))
+        matches!(record, [RECORD_PREFIX, 0, ..] | [0, ..])
     }
 
     /// Whether `record` ends an update that leads to this view.
@@ -98,7 +109,11 @@ impl View {
     pub fn decode_board_updates(device: DeviceId, records: &[&[u8]]) -> Option<View> {
         let mut decoder = Decoder::default();
         for record in &records[..=records.iter().rposition(|record| Self::is_update_end(record))?] {
-            decoder.apply_record(postcard::from_bytes(record).ok()?)?;
+            let record = match record {
+                [RECORD_PREFIX, bytes @ ..] => Some(postcard::from_bytes(bytes).ok()?),
+                bytes => convert_board_mirror_record(bytes).ok()?,
+            };
+            record.into_iter().try_for_each(|record| decoder.apply_record(record))?;
         }
         let state = decoder.finish_state()?;
         (state.device == device && state.check_invariants(&state).is_ok()).then(|| View(Arc::new(state)))
@@ -118,13 +133,15 @@ impl State {
     fn encode_end(&self) -> Vec<u8> {
         let sizes = [self.boards.len(), self.snapshots.retained.len(), self.names.len(), self.notices.len()];
         let dot_counts = [self.visible.count_dots(), self.archived.count_dots()];
-        serialize(&Record::End(Box::new(Summary {
+        Record::End(Box::new(Summary {
+            saved_format: self.added.saved_format,
             device: self.device,
             dependencies: self.dependencies.clone(),
             unforwarded: self.unforwarded.clone(),
             counters: Counters { foreign_bytes: 0, custody_bytes: 0, ..self.counters },
             content_hash: compute_hash(&(sizes, dot_counts, self.collect_flags())),
-        })))
+        }))
+        .encode()
     }
 
     fn collect_flags(&self) -> Flags {
@@ -251,6 +268,8 @@ struct Decoder {
     state: State,
     /// The ranges that the visible and the archived cut of `state` still lack.
     added_ranges: [Vec<DotRange>; 2],
+    /// The present id for the stored id of each origin.
+    origin_ids: BTreeMap<u64, u64>,
     slots: BTreeMap<BoardId, BTreeMap<(Vec<u8>, Birth), Slot>>,
 }
 
@@ -262,6 +281,7 @@ impl Decoder {
         let state = &mut self.state;
         match record {
             Record::End(summary) => {
+                state.added.saved_format = summary.saved_format;
                 (state.device, state.counters) = (summary.device, summary.counters);
                 (state.dependencies, state.unforwarded) = (summary.dependencies, summary.unforwarded);
             }
@@ -283,9 +303,14 @@ impl Decoder {
             Record::Origin(id, parts) => {
                 let (origin, [added, removed]) = *parts;
                 let cut = state.visible.union(&added).difference(&removed).try_into().ok()?;
-                state.snapshots.origins.insert(id, Origin { cut, ..origin });
+                let origin = Origin { cut, ..origin };
+                self.origin_ids.insert(id, origin.compute_id());
+                state.snapshots.origins.insert(origin.compute_id(), origin);
             }
-            Record::Retained(board, piece) => {
+            Record::Retained(board, mut piece) => {
+                if let Some(piece) = &mut piece {
+                    piece.origin_id = *self.origin_ids.get(&piece.origin_id)?;
+                }
                 set_value(&mut state.snapshots.retained, board, piece.map(|piece| *piece))
             }
             Record::Name(board, name) => set_value(&mut state.names, board, name),
@@ -324,7 +349,6 @@ impl Decoder {
         state.hidden = state.hidden.intersection(&state.active);
         state.directory = state.names.keys().copied().collect();
         state.snapshots.drop_boards(&BoardSet::default(), &BoardSet::default());
-        state.added.saved_format = STORE_FORMAT_VERSION;
         Some(state)
     }
 }

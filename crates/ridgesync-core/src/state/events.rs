@@ -101,6 +101,8 @@ pub(crate) enum Event {
     },
     /// A device nearer to an archive stores these unarchived entries.
     StoredUpstream(DotSet),
+    /// Starts the repair of what release 0.4.0 or an earlier one has damaged. It precedes `StoreUpgraded`.
+    UpgradedToFormat5,
     /// This release takes over the state that an earlier one wrote.
     StoreUpgraded,
     /// A recovery shows these boards, which this device once created, as empty. No visible entry touches them.
@@ -127,9 +129,6 @@ pub(crate) enum Event {
     CopiesAssigned(DeviceId, DotSet),
     /// A peer has the names of these boards.
     NamesShared(BoardSet),
-    /// The staged transfer makes the boards that it changes unverified.
-    TransferUnverified,
-    RefillingTabletLearned(DeviceId),
     /// This archive no longer counts on the copies that the device keeps.
     CopyHolderRemoved(DeviceId),
     /// A request that may be a repeated one overwrites these versions.
@@ -180,18 +179,18 @@ impl State {
             CopiesAssigned(holder, dots) => self.added.copy_holders.assign_dots(holder, &dots),
             NamesShared(boards) => self.unshared_boards = self.unshared_boards.difference(&boards),
             CopyHolderRemoved(holder) => self.added.copy_holders.remove_holder(holder),
-            RefillingTabletLearned(device) => drop(self.added.refilling_tablets.insert(device)),
             StoredUpstream(dots) => self.upstream_dots = dots,
             ForeignWritesLearned(added) => self.added.foreign_writes.extend(&added),
-            StoreUpgraded => {
+            UpgradedToFormat5 => {
                 if self.is_archive {
                     self.added.foreign_writes.boards = self.active.clone();
                 }
                 self.mark_all_unverified();
                 self.added.returned_requests = self.select_own_dots(&self.whole);
                 self.added.may_lack_retry_markers = self.is_archive;
-                self.added.saved_format = super::STORE_FORMAT_VERSION;
+                self.added.saved_format = 5;
             }
+            StoreUpgraded => self.added.saved_format = super::STORE_FORMAT_VERSION,
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             TransactionsRecovered(dots) => {
                 self.added.recovered_transactions = self.added.recovered_transactions.union(&dots)
@@ -237,7 +236,7 @@ impl State {
             }
             ReplicaSetChanged { join, leave } => {
                 self.added.has_counted_foreign_bytes = false;
-                if !self.needs_upgrade() {
+                if !self.predates_format_5() {
                     let replica_set = self.active.union(&self.joining).difference(&self.hidden);
                     self.added.undated_joins =
                         self.added.undated_joins.union(&join.difference(&replica_set)).difference(&leave);
@@ -281,7 +280,6 @@ impl State {
                 self.volatile.is_floor_trimmed = false;
                 self.archive_expired = self.archive_expired.join(&cut);
             }
-            TransferUnverified => self.added.unverified.has_transfer = true,
             TransferStarted(transfer) => {
                 self.added.unverified.has_transfer = false;
                 // A peer that cannot continue the staged transfer starts another.

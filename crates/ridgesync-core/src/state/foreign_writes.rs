@@ -37,7 +37,7 @@ impl ForeignWrites {
 impl State {
     /// The archived entries for which the boards of [`ForeignWrites`] are complete.
     pub fn find_classified_dots(&self) -> DotSet {
-        match self.is_archive && !self.needs_upgrade() {
+        match self.is_archive && !self.predates_format_5() {
             true => self.find_evictable().to_dots(),
             false => self.added.foreign_writes.dots.clone(),
         }

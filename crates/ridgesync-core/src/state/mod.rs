@@ -4,7 +4,7 @@
 mod added;
 mod ages;
 mod apply;
-mod board_mirror;
+pub(crate) mod board_mirror;
 mod budget;
 mod cuts;
 mod events;
@@ -34,6 +34,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::added::AddedState;
 pub use self::added::STORE_FORMAT_VERSION;
 pub use self::ages::Age;
 pub(crate) use self::apply::LoadedStep;
@@ -42,20 +43,24 @@ pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub use self::foreign_writes::ForeignWrites;
 pub(crate) use self::labels::BoardLabel;
-pub(crate) use self::lag::MAX_LAG_S;
+pub(crate) use self::lag::{Lag, MAX_LAG_S};
 pub(crate) use self::neighborhood::{
     BoardsByDistance, Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT,
 };
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
+pub(crate) use self::repaired_cuts::RepairedCuts;
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub use self::required_past::RequiredPast;
+pub(crate) use self::retention_clock::RetentionClock;
+pub(crate) use self::second_copies::CopyHolders;
 pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece, StagingOptions};
-pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
+pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value};
 pub use self::transfer::StateTransfer;
+pub(crate) use self::verification::Unverified;
 pub(crate) use self::write_offs::create_placeholder;
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
@@ -140,13 +145,12 @@ pub(crate) struct State {
     pub reports: OrdMap<DeviceId, StoredReport>,
     pub notices: OrdMap<Notice, SignedNotice>,
     pub neighborhood: Neighborhood,
-    pub lag: lag::Lag,
+    pub lag: Lag,
     /// The wall time at which the own boards were last current with each peer, and whether it is an archive.
     pub meetings: OrdMap<DeviceId, (u64, bool)>,
     pub counters: Counters,
 
-    #[serde(skip)]
-    pub added: added::AddedState,
+    pub added: AddedState,
     #[serde(skip)]
     pub volatile: Volatile,
 }
@@ -217,9 +221,9 @@ pub(crate) struct Volatile {
     pub left_boards: BoardSet,
     /// The entries that a restart would replay.
     pub unsaved_entry_count: u64,
-    /// Whether the store is empty or has a released format, so that the next flush must write a save point.
+    /// Whether the store is empty or has format 2 or 3, so that the next flush must write a save point with every board.
     pub needs_first_save_point: bool,
-    /// Whether a full disk has prevented that save point, so that flushes append to the journal instead.
+    /// Whether a full disk has prevented that save point, or that of an upgrade, so that flushes append to the journal instead.
     pub is_first_save_point_deferred: bool,
     pub journal_length: u64,
     pub journal_bytes: u64,

@@ -9,7 +9,7 @@ use crate::DotSet;
 
 /// The largest such cut that was visible when the last one arrived, and that last one. Their union can have a conflict.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RepairedCuts(pub(super) [DotSet; 2]);
+pub(crate) struct RepairedCuts(pub [DotSet; 2]);
 
 impl State {
     /// The largest cut within `cut` that an archive is known to have shown.
@@ -24,7 +24,7 @@ impl State {
     pub fn select_repaired_cut(&self, [base, cut]: [&DotSet; 2], wall_s: u64) -> Option<DotSet> {
         let is_ahead = self.counters.clock.latest.seconds() > wall_s;
         match self.is_archive {
-            true => (is_ahead && !self.needs_upgrade()).then(|| self.visible.to_dots()),
+            true => (is_ahead && !self.predates_format_5()).then(|| self.visible.to_dots()),
             false => self.find_repaired_cut(cut).filter(|known| is_ahead || !known.is_subset(base)).cloned(),
         }
     }

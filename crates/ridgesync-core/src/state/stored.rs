@@ -11,8 +11,8 @@ use crate::items::BoardState;
 use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
-/// The key of the state in [`Table::State`]. A store without it is empty, or has format 2 or 3.
-const STATE_KEY: &[u8] = b"state 4";
+/// The key of the state in [`Table::State`]. A store without it is empty, or has a released format.
+const STATE_KEY: &[u8] = b"state 6";
 
 /// A value of [`Table::Boards`].
 #[derive(Serialize, Deserialize)]
@@ -32,38 +32,16 @@ pub(crate) trait StoredFormat {
     /// Splits the counters off the start of `record`.
     fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError>;
 
-    /// Splits the next event to apply to `state` off the start of `record`.
-    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError>;
+    /// Splits the next event off the start of `record`, and returns the one to apply to `state`, if any.
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError>;
 }
 
-/// The format that this release writes, and format 4, which lacks only [`State::added`] and the last events.
+/// The format that this release writes.
 pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
-        let Some(bytes) = store.get_value(Table::State, STATE_KEY)? else { return Ok(None) };
-        let mut bytes = &bytes[..];
-        let (extension_count, table_hash): (u32, u128) = take_value(&mut bytes)?;
-        let read_extension = |index| {
-            let value = store.get_value(Table::State, &get_extension_key(index))?;
-            let value =
-                value.ok_or_else(|| describe_damage(format_args!("table extension {index} is missing")))?;
-            Ok(TableExtension(value.into()))
-        };
-        let extensions = (0..extension_count).map(read_extension).collect::<Result<Vec<_>, StoreError>>()?;
-        let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
-        if table.get_hash() != table_hash {
-            return Err(describe_damage(format_args!(
-                "{table:?} differs from the stored hash {table_hash:032x}"
-            )));
-        }
-        let mut state: State = table.use_for_serde(|| take_value(&mut bytes))?;
-        if !bytes.is_empty() {
-            state.added = table.use_for_serde(|| take_value(&mut bytes))?;
-        }
-        state.volatile.writer_table = table;
-        state.volatile.saved_table_extension_count = extension_count;
-        Ok(Some(state))
+        read_save_point(store, STATE_KEY, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
     }
 
     fn decode_board(&mut self, mut bytes: &[u8]) -> Result<SavedBoard, StoreError> {
@@ -74,8 +52,8 @@ impl StoredFormat for PresentFormat {
         take_value(record)
     }
 
-    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError> {
-        state.volatile.writer_table.use_for_serde(|| take_value(record))
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
+        state.volatile.writer_table.use_for_serde(|| take_value(record)).map(Some)
     }
 }
 
@@ -92,7 +70,7 @@ impl State {
             volatile.saved_table_extension_count += 1;
         }
         let table = &self.volatile.writer_table;
-        let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self, &self.added);
+        let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self);
         store.put_value(Table::State, STATE_KEY, Some(&table.use_for_serde(|| serialize(&value))))
     }
 
@@ -101,6 +79,34 @@ impl State {
         let result = self.volatile.writer_table.use_for_serde(|| postcard::to_extend(event, record));
         result.expect("serializing to a vector cannot fail")
     }
+}
+
+/// The state that `decode` makes of the value of `key`, given the writer table to which that value refers.
+pub(crate) fn read_save_point(
+    store: &dyn StoreReader,
+    key: &[u8],
+    decode: impl FnOnce(&WriterTable, &[u8]) -> Result<State, StoreError>,
+) -> Result<Option<State>, StoreError> {
+    let Some(bytes) = store.get_value(Table::State, key)? else { return Ok(None) };
+    let mut bytes = &bytes[..];
+    let (extension_count, table_hash): (u32, u128) = take_value(&mut bytes)?;
+    let read_extension = |index| {
+        let value = store.get_value(Table::State, &get_extension_key(index))?;
+        let value =
+            value.ok_or_else(|| describe_damage(format_args!("table extension {index} is missing")))?;
+        Ok(TableExtension(value.into()))
+    };
+    let extensions = (0..extension_count).map(read_extension).collect::<Result<Vec<_>, StoreError>>()?;
+    let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
+    if table.get_hash() != table_hash {
+        return Err(describe_damage(format_args!(
+            "{table:?} differs from the stored hash {table_hash:032x}"
+        )));
+    }
+    let mut state = decode(&table, bytes)?;
+    state.volatile.writer_table = table;
+    state.volatile.saved_table_extension_count = extension_count;
+    Ok(Some(state))
 }
 
 fn get_extension_key(index: u32) -> Vec<u8> {

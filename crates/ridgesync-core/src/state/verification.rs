@@ -54,7 +54,7 @@ impl State {
     /// Whether the active ones of `boards` are all verified.
     pub fn has_verified_boards(&self, boards: &BoardSet) -> bool {
         self.is_archive
-            || (!self.needs_upgrade() && self.added.unverified.active.intersection(boards).is_empty())
+            || (!self.predates_format_5() && self.added.unverified.active.intersection(boards).is_empty())
     }
 
     /// The unverified active boards, and the unverified snapshots that are carried for other devices.

@@ -39,9 +39,9 @@ impl CommitCounter {
         let bytes = fs::read(path).or_else(|_| fs::read(path)).unwrap_or_default();
         let mut record = Reader::new(read_checksummed(&mut Reader::new(&bytes)).unwrap_or_default());
         let commit_count = record.read_u64().unwrap_or(0);
-        // Earlier releases store no format version, and their mirrors lack some kinds of record.
+        // Formats up to 4 store no format version, and their mirrors lack some kinds of record.
         let (mirror_digest, mirror_length) = match postcard::from_bytes(record.remaining) {
-            Ok((digest, STORE_FORMAT_VERSION, length)) => (digest, length),
+            Ok((digest, 5..=STORE_FORMAT_VERSION, length)) => (digest, length),
             _ => (None, 0),
         };
         Ok((Self(Some(file)), CounterRecord { commit_count, mirror_digest, mirror_length }))

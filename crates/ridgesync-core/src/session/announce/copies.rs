@@ -2,7 +2,7 @@
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::sets::{Encoding, WireSet};
-use crate::session::wire::{Message, features};
+use crate::session::wire::Message;
 use crate::state::{State, StoredReport};
 use crate::store::StoreError;
 use crate::{Delivery, DotRange, DotSet};
@@ -49,7 +49,7 @@ impl CopyAssignments {
             return Ok(());
         }
         let mut is_due = is_idle || self.unsent.is_none();
-        let is_told = !config.is_peer_archive && peer.has_feature(features::COPY_ASSIGNMENTS);
+        let is_told = !config.is_peer_archive;
         let holders = &state.added.copy_holders;
         let select_own = || state.select_own_dots(&state.archived).intersection(&state.whole);
         if self.unsent.is_none() {

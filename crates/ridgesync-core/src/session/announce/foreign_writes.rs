@@ -2,7 +2,7 @@
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::sets::WireSet;
-use crate::session::wire::{Message, features};
+use crate::session::wire::Message;
 use crate::state::ForeignWrites;
 use crate::{BoardSet, Cut, Delivery, DotSet};
 
@@ -41,8 +41,7 @@ impl ForeignWriteGossip {
         channel: &mut Channel,
     ) {
         let Inputs { state, config, now, .. } = *inputs;
-        let is_expected = !config.is_peer_archive && peer.has_feature(features::FOREIGN_WRITES);
-        let Some(inventory) = peer.inventory.as_ref().filter(|_| is_expected) else { return };
+        let Some(inventory) = peer.inventory.as_ref().filter(|_| !config.is_peer_archive) else { return };
         let dot_count = self
             .dot_count
             .get_or_insert_with(|| inventory.visible.intersection(&inventory.archived).count_dots());

@@ -6,20 +6,16 @@ use super::join_requests::JoinRequestGossip;
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
-use crate::session::wire::{self, Claim, Message, features};
-use crate::state::{JoinRequest, State};
+use crate::session::wire::{self, Claim, Message};
+use crate::state::JoinRequest;
 use crate::view::ViewId;
-use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath};
+use crate::{BoardSet, Delivery, DeviceId, ProtocolPath};
 
 /// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
 /// An archive repeats an open refill request this often.
 const REFILL_INTERVAL_MS: u64 = 60_000;
-
-/// A relay of release 0.4.0 keeps the refill requests of 16 devices for good. So those of all tablets reach it as one,
-/// under this id.
-const ALL_TABLETS: DeviceId = DeviceId::MAX;
 
 #[derive(Default)]
 pub struct NeighborGossip {
@@ -36,8 +32,6 @@ pub struct NeighborGossip {
     join_requests: JoinRequestGossip,
     /// The versions of the refill requests that the peer has sent or been sent.
     refill_times_s: BTreeMap<DeviceId, u64>,
-    /// The latest of those versions for [`ALL_TABLETS`], and the entries that this session has last merged into one.
-    merged_refill: (u64, Option<DotSet>),
     /// On an archive, whether its last refill request named any entry, and when that was sent.
     sent_refill: Option<(bool, u64)>,
     /// Whether that archive lacks any entry, named or not.
@@ -82,10 +76,6 @@ impl NeighborGossip {
         if inputs.state.is_archive {
             return self.send_lost_entries(is_checked, inputs, channel);
         }
-        // The peer's own requests precede its first response.
-        if channel.progress.is_current && !peer.has_feature(features::COPY_ASSIGNMENTS) {
-            self.send_merged_refill(inputs, channel);
-        }
         if is_checked && !self.join_requests.has_cursor() {
             return;
         }
@@ -99,11 +89,7 @@ impl NeighborGossip {
                     time_s: request.time_s,
                     dots: request.dots.clone().into(),
                 };
-                channel.send(if is_tablet(inputs.state, archive) {
-                    Message::TabletRefillRequest(request)
-                } else {
-                    Message::RefillRequest(request)
-                });
+                channel.send(Message::RefillRequest(request));
             }
         }
     }
@@ -113,27 +99,7 @@ impl NeighborGossip {
     }
 
     pub fn record_refill_request(&mut self, archive: DeviceId, time_s: u64) -> bool {
-        if archive == ALL_TABLETS {
-            self.merged_refill.0 = self.merged_refill.0.max(time_s);
-        }
         self.refill_times_s.insert(archive, time_s) != Some(time_s)
-    }
-
-    /// Adds the open requests of tablets to that of [`ALL_TABLETS`], and removes the entries that this device has regained.
-    fn send_merged_refill(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        let (state, requests) = (inputs.state, &inputs.state.neighborhood.refill_requests);
-        let known = requests.get(&ALL_TABLETS).map(|request| request.dots.clone()).unwrap_or_default();
-        let remaining = known.difference(&state.select_lasting_dots(&known).intersection(&state.whole));
-        let dots = requests
-            .iter()
-            .filter(|(device, _)| is_tablet(state, **device))
-            .fold(remaining, |dots, (_, request)| dots.union(&request.dots));
-        if dots != known && self.merged_refill.1.as_ref() != Some(&dots) {
-            let time_s = inputs.now.wall_s.max(self.merged_refill.0.saturating_add(1));
-            self.merged_refill = (time_s, Some(dots.clone()));
-            let request = wire::RefillRequest { archive: ALL_TABLETS, time_s, dots: dots.into() };
-            channel.send(Message::RefillRequest(request));
-        }
     }
 
     /// This device's claim, if the peer is a tablet on a local link and has not been told.
@@ -231,11 +197,6 @@ impl NeighborGossip {
             }));
         }
     }
-}
-
-/// Whether the refill request of `device` is that of a tablet.
-fn is_tablet(state: &State, device: DeviceId) -> bool {
-    device == state.device || state.added.refilling_tablets.contains(&device)
 }
 
 /// A tablet adds the peer's neighbors to its own. An archive answers with the boards that complete them.

@@ -35,7 +35,7 @@ pub const NAMES: Stream = Stream(21);
 pub const RENAMES: Stream = Stream(22);
 /// The snapshots that replace this device's unverified boards. They follow all that any device waits for.
 pub const VERIFIED_SNAPSHOTS: Stream = Stream::VERIFIED_SNAPSHOTS;
-/// All other archived entries. Release 0.4.0 asks for them on stream 22.
+/// All other archived entries.
 pub const ARCHIVED: Stream = Stream(24);
 /// An archive's names of the boards whose name here is of unknown age.
 pub const UNCONFIRMED_NAMES: Stream = Stream(25);

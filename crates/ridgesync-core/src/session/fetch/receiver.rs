@@ -1,6 +1,6 @@
 //! One open request, and the state of its response.
 
-use super::needs::{RENAMES, UNCONFIRMED_NAMES};
+use super::needs::UNCONFIRMED_NAMES;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
@@ -11,7 +11,7 @@ use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::{collect_name_stamps, decode_names};
-use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream, features};
+use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::state::StagingOptions;
 use crate::{BoardSet, Delivery, DotSet, MAX_BOARD_NAME_LENGTH, ProtocolPath, View};
 
@@ -118,9 +118,6 @@ impl OpenStream {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let state = &self.view.0;
-        // The heads of a tablet or a gateway of release 0.4.0 may not follow all that it sends.
-        let is_upgraded = peer.has_feature(features::VERIFIED_SNAPSHOTS);
-        let has_verified_heads = is_upgraded || inputs.config.is_peer_archive;
         let is_unverified = matches!(response, Response::Snapshots(_)) && !inputs.config.is_peer_archive;
         match (response, &self.request, &mut self.receiver) {
             (Response::Stale(cut), Request::CatchUp(request), _) => {
@@ -136,17 +133,13 @@ impl OpenStream {
                 expect_entries(request, steps.entry_count, channel);
                 *receiver = Receiver::Steps(Box::new(StepReceiver::new(steps, request, state)?));
             }
-            (Response::Transfer(mut transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
+            (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, transfer.entry_count, channel);
                 if !transfer.referenced_dots.is_empty() {
                     let dots = decode_dot_set(&transfer.referenced_dots, &DotSet::new())?;
                     self.whole_entries = EntryReader::new(read_references(inputs.store, &dots)?);
                 }
-                transfer.follows_dependencies &= has_verified_heads;
-                // Each transfer of that release also gives additions wrong stamps.
-                let is_unverified = !is_upgraded && transfer.start == Default::default();
                 let started = TransferReceiver::new(transfer, request, (state, inputs), channel)?;
-                channel.deliveries.extend(is_unverified.then_some(Delivery::TransferUnverified));
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
             }
@@ -183,14 +176,11 @@ impl OpenStream {
             (Response::StepEntries(frame), _, Receiver::Steps(receiver)) => {
                 receiver.receive_entries(&frame, channel)?
             }
-            (Response::Step(mut step), _, Receiver::Steps(receiver)) => {
-                step.heads.take_if(|_| !has_verified_heads);
+            (Response::Step(step), _, Receiver::Steps(receiver)) => {
                 self.outcome.reached = step.is_last.then(|| (step.cut.set.clone(), receiver.scope.clone()));
                 receiver.receive_step(step, &mut channel.deliveries)?;
             }
             (Response::Slots(frame), _, Receiver::Transfer(receiver)) => {
-                // A peer of release 0.4.0 can continue a transfer that an upgraded one has started.
-                channel.deliveries.extend((!is_upgraded).then_some(Delivery::TransferUnverified));
                 self.outcome.reached = receiver.receive_slots(&frame, channel)?;
             }
             (Response::BoardHeads(rows), _, Receiver::Snapshots(receiver, _)) => {
@@ -234,15 +224,10 @@ impl OpenStream {
                     .filter(|(board, stamp, _)| is_comparable(*board) && Some(stamp) > known.get(board));
                 channel.peer_renames.extend(later.map(|(board, _, name)| (board, name)));
             }
-            (Response::Names(bytes), Request::Names(_), _) if stream == RENAMES => {
-                channel.peer_renames.extend(decode_names(&bytes)?.0)
-            }
             (Response::Names(bytes), Request::Names(_), _) => {
                 let (names, stamps) = decode_names(&bytes)?;
-                if peer.has_feature(features::RENAMES) {
-                    let boards = names.iter().map(|(board, _)| *board).collect();
-                    channel.deliveries.push(Delivery::NameStamps(boards, stamps));
-                }
+                let boards = names.iter().map(|(board, _)| *board).collect();
+                channel.deliveries.push(Delivery::NameStamps(boards, stamps));
                 channel.deliveries.push(Delivery::Names(names))
             }
             _ => return Err(SessionError::UnexpectedResponse(stream.0)),

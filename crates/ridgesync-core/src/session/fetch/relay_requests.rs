@@ -10,8 +10,7 @@ use super::requests::{collect_boards, request_entries, request_own_boards};
 use super::unconfirmed_names::request_unconfirmed_names;
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
-use crate::session::names::collect_name_stamps;
-use crate::session::wire::{Entries, Inventory, Request, Stream, features};
+use crate::session::wire::{Entries, Inventory, Request, Stream};
 use crate::state::State;
 use crate::{BoardSet, DotSet};
 
@@ -35,7 +34,10 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
         // The peer's directory can arrive in two parts.
         NAMES => request_names(situation, inventory).filter(is_new),
         UNCONFIRMED_NAMES => request_unconfirmed_names(situation).filter(is_new),
-        RENAMES if round.is_due(stream) => request_renames(situation),
+        RENAMES if round.is_due(stream) => {
+            let boards = state.directory.difference(&state.active.difference(&state.hidden));
+            Some(Request::Renames(boards.into()))
+        }
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
             request_undelivered_entries(state, unarchived.difference(&state.relay_floor))
@@ -102,19 +104,6 @@ fn request_names(situation: &Situation<'_>, inventory: &Inventory) -> Option<Req
         None => (inventory.name_count as usize != state.directory.len() || situation.round.news_count == 0)
             .then_some(Request::Names(None)),
     }
-}
-
-fn request_renames(situation: &Situation<'_>) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, peer, .. } = *situation;
-    let boards = state.directory.difference(&state.active.difference(&state.hidden));
-    if peer.has_feature(features::RENAMES) {
-        return Some(Request::Renames(boards.into()));
-    }
-    // Release 0.4.0 sends no stamps, so its names count only for the boards that it stores and that have no rename here.
-    let stored = if config.is_peer_archive { boards } else { boards.intersection(&peer.active) };
-    let stamps = collect_name_stamps(&situation.inputs);
-    let boards = stored.iter().filter(|board| !stamps.contains_key(board));
-    Some(Request::Names(Some(BoardSet::from_iter(boards).into())))
 }
 
 fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {

@@ -4,7 +4,7 @@ use super::needs::{NAMES, Situation};
 use crate::peer_cache::{load_name_stamps, load_stamped_boards};
 use crate::replica::ConfirmedNames;
 use crate::session::channel::{Inputs, Peer};
-use crate::session::wire::{Request, features};
+use crate::session::wire::Request;
 use crate::state::State;
 use crate::{BoardId, BoardSet, Delivery, Stamp};
 
@@ -20,11 +20,7 @@ pub fn request_unconfirmed_names(situation: &Situation<'_>) -> Option<Request> {
     } else {
         has_write_offs
     };
-    if state.is_archive
-        || !(can_answer && peer.has_feature(features::RENAMES))
-        || !situation.has_active_response()
-        || situation.is_open(NAMES)
-    {
+    if state.is_archive || !can_answer || !situation.has_active_response() || situation.is_open(NAMES) {
         return None;
     }
     let shown = state.active.difference(&state.hidden);

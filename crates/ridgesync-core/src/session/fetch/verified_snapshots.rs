@@ -4,7 +4,7 @@ use super::needs::Situation;
 use super::requests::request_snapshots;
 use crate::DotSet;
 use crate::session::channel::Inputs;
-use crate::session::wire::{Request, Stream, features};
+use crate::session::wire::{Request, Stream};
 
 /// Asks for the unverified boards that the log can bring from the peer's cut to the visible one.
 pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Option<Request> {
@@ -12,7 +12,6 @@ pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Optio
     let boards = state.collect_unverified_boards().difference(&round.snapshot_boards);
     // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
     if boards.is_empty()
-        || !(config.is_peer_archive || peer.has_feature(features::VERIFIED_SNAPSHOTS))
         || situation.open_streams.first().is_some_and(|open| open.is_urgent())
         || state.needs_rebase()
     {

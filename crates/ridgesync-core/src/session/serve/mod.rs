@@ -29,7 +29,7 @@ use super::frames::encode_bulk_entries;
 use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::{encode_names, encode_renames};
-use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream, features};
+use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use super::work::{PendingWork, Work};
 use crate::DotSet;
 
@@ -350,8 +350,8 @@ impl Reply {
             Request::Names(None) => state.mark_shared(&state.directory),
             _ => {}
         }
-        let select_repaired_cut = |cuts: [&DotSet; 2], peer: &Peer| {
-            let is_expected = !inputs.config.is_peer_archive && peer.has_feature(features::REPAIRED_CUTS);
+        let select_repaired_cut = |cuts: [&DotSet; 2]| {
+            let is_expected = !inputs.config.is_peer_archive;
             is_expected.then(|| state.select_repaired_cut(cuts, inputs.now.wall_s)).flatten()
         };
         match request {
@@ -379,8 +379,8 @@ impl Reply {
                         self.defers_repairs = !peer.owed_repairs.is_empty();
                     }
                     peer.visible = peer.visible.union(&planned.cut);
-                    self.repaired_cut = select_repaired_cut([&request.from, &planned.cut], peer)
-                        .filter(|_| !self.defers_repairs);
+                    self.repaired_cut =
+                        select_repaired_cut([&request.from, &planned.cut]).filter(|_| !self.defers_repairs);
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
                 }
@@ -390,8 +390,8 @@ impl Reply {
                 self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => {
-                self.repaired_cut = select_repaired_cut([&DotSet::new(), &state.visible], peer)
-                    .filter(|_| stream.is_urgent());
+                self.repaired_cut =
+                    select_repaired_cut([&DotSet::new(), &state.visible]).filter(|_| stream.is_urgent());
                 self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
             }
             Request::Entries(request) => {
@@ -425,7 +425,7 @@ impl Reply {
                         known.map_or(state.directory.clone(), |known| state.directory.difference(known))
                     }
                 };
-                self.queue_responses(encode_names(inputs, peer, &boards), SentCounts::default());
+                self.queue_responses(encode_names(inputs, &boards), SentCounts::default());
             }
         }
         (self.request, self.membership) = (None, None);

@@ -6,14 +6,14 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
-use crate::items::{BoardMap, Slot};
+use crate::items::BoardMap;
 use crate::peer_cache::{CacheKey, load_name_stamps};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
 use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
-use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream, features};
+use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
 use crate::state::{Origin, Piece};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Cut, DotSet};
@@ -50,7 +50,7 @@ impl SnapshotSource {
     /// Serves each board from the active board, or else from a snapshot that this device keeps.
     pub fn new(inputs: &Inputs<'_>, (stream, request): (Stream, &Snapshots), peer: &Peer) -> Self {
         let (state, large_pieces) = (inputs.state, inputs.hub.get_large_pieces().clone());
-        let (is_urgent, has_feature) = (stream.is_urgent(), peer.has_feature(features::VERIFIED_SNAPSHOTS));
+        let is_urgent = stream.is_urgent();
         let resume_ids: BTreeMap<BoardId, &String> =
             request.resume_ids.iter().map(|(board, id)| (*board, id)).collect();
         let own_origin = state.create_origin();
@@ -99,7 +99,7 @@ impl SnapshotSource {
                 let is_retained = state.snapshots.is_retained(board, pieces);
                 (pieces.to_vec(), !state.added.unverified.has_snapshot(board, is_retained))
             };
-            let is_verified = state.is_archive || (is_verified && !state.needs_upgrade());
+            let is_verified = state.is_archive || (is_verified && !state.predates_format_5());
             if stream == Stream::VERIFIED_SNAPSHOTS && !is_verified {
                 continue;
             }
@@ -108,7 +108,7 @@ impl SnapshotSource {
                 pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
             }
             if !pieces.is_empty() && (!is_held || pieces.iter().any(&mut is_newer)) {
-                boards.push((board, pieces, is_verified && has_feature));
+                boards.push((board, pieces, is_verified));
             }
         }
         // The latest snapshots get the room, or a stale holder's would keep them out of a small relay.
@@ -145,7 +145,7 @@ impl SnapshotSource {
             } else {
                 state.names.get(&board).map(|name| name.to_string())
             };
-            for (piece, is_large) in pieces.into_iter().flat_map(|piece| divide_piece(piece, !has_feature)) {
+            for (piece, is_large) in pieces.into_iter().flat_map(divide_piece) {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
         }
@@ -278,10 +278,7 @@ pub fn remove_cached_piece(inputs: &Inputs<'_>, peer: &Peer, channel: &mut Chann
 }
 
 /// Divides `piece` so that each large item has a range of its own. Returns each range with whether it is such a one.
-///
-/// After a frame that ends within a range, release 0.4.0 skips all ids up to the last one that clients see. With
-/// `ends_at_suffixes`, a range therefore ends wherever that would skip a slot.
-fn divide_piece(mut piece: Piece, ends_at_suffixes: bool) -> Vec<(Piece, bool)> {
+fn divide_piece(mut piece: Piece) -> Vec<(Piece, bool)> {
     let slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
     let mut ranges = Vec::new();
     let mut id_length = 0;
@@ -291,15 +288,11 @@ fn divide_piece(mut piece: Piece, ends_at_suffixes: bool) -> Vec<(Piece, bool)> 
         if next.is_some_and(|next| next.id_bytes() == slot.id_bytes()) {
             continue;
         }
-        let is_large = std::mem::take(&mut id_length) > LARGE_VALUE_LENGTH;
-        let is_skipped = |next: &Slot| next.id_bytes() <= slot.id().as_bytes();
-        if !(is_large || (ends_at_suffixes && next.is_some_and(is_skipped))) {
+        if std::mem::take(&mut id_length) <= LARGE_VALUE_LENGTH {
             continue;
         }
         let range = Piece::get_id_range(slot.key());
-        for (end, is_large) in
-            is_large.then_some((range.start, false)).into_iter().chain([(range.end, is_large)])
-        {
+        for (end, is_large) in [(range.start, false), (range.end, true)] {
             if piece.start < end {
                 ranges.push((Piece { end: Some(end.clone()), ..piece.clone() }, is_large));
                 piece.start = end;

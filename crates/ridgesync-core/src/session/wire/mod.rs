@@ -4,8 +4,6 @@
 //! This format is frozen: a later release may append variants to `Message` and fields to the end of a message.
 //! A receiver skips both. It sends any other new content only to a peer whose [`Hello::features`] has its bit.
 
-pub(super) mod features;
-
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
@@ -17,13 +15,13 @@ use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
 /// The version of the envelope and of the plain encoding. Hosts compare it before they start a session.
-pub const PROTOCOL_VERSION: u32 = 5;
+pub const PROTOCOL_VERSION: u32 = 6;
 
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 35;
+const MESSAGE_KIND_COUNT: u64 = 34;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -87,8 +85,6 @@ pub(super) enum Message {
     Copies(Vec<u8>),
     /// The sender has stored the names of these boards, which the receiver has created.
     NamesStored(BoardSet),
-    /// A tablet's request. Release 0.4.0 skips it, which keeps its 16 slots free for those of archives.
-    TabletRefillRequest(RefillRequest),
     /// See [`crate::state::ForeignWrites`]. Its boards are those of all such messages of the session.
     ForeignWrites {
         cut: SetRef<DotSet>,
@@ -106,7 +102,7 @@ pub(super) enum Message {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {
-    /// One bit for each extension that the sender understands.
+    /// One bit for each extension that the sender understands. Protocol 6 defines none yet.
     pub features: u64,
     /// Whether the sender accepts relay data, and whether that includes all archived history on an uplink.
     pub relay: bool,
@@ -543,9 +539,7 @@ impl Message {
             Self::Report(Report { profile: Some(profile), .. }) => {
                 visitor.visit_boards(&mut profile.reference)
             }
-            Self::RefillRequest(request) | Self::TabletRefillRequest(request) => {
-                visitor.visit_dots(&mut request.dots)
-            }
+            Self::RefillRequest(request) => visitor.visit_dots(&mut request.dots),
             Self::Request(_, request) => request.visit_sets(visitor),
             Self::Response(_, response) => response.visit_sets(visitor),
             _ => {}

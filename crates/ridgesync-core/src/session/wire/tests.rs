@@ -171,7 +171,6 @@ fn list_messages() -> Vec<Message> {
         Message::NoticeSummary(vec![(0, 0), (2, 300)]),
         Message::Copies(vec![1, 2]),
         Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
-        Message::TabletRefillRequest(RefillRequest { archive: device, time_s: 9, dots: SetRef::default() }),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
         Message::RepairedCut(refer(1)),
         Message::RelayPaused(true),

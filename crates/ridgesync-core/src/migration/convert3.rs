@@ -1,9 +1,9 @@
 //! The present value for each stored value of formats 2 and 3.
 
 use bytes::Bytes;
-use foldhash::HashMap;
 
-use super::store3;
+use super::origin_ids::OriginIds;
+use super::{check_installed_boards, drop_staged_snapshot, store3};
 use crate::clock::Clock;
 use crate::items::{BoardState, Difference};
 use crate::serialization::compute_hash;
@@ -17,23 +17,7 @@ use crate::{
     Stamp, WriterId,
 };
 
-/// The present id for the stored id of each origin. An id is a hash of the origin's stored form.
-#[derive(Default)]
-pub(super) struct OriginIds(HashMap<u64, u64>);
-
-impl OriginIds {
-    /// `snapshots` has the origin, which replaying a leave can have created without an event. That one has
-    /// `dependencies`, so one stored id can have two present ids, of which either can have been dropped.
-    /// `None` if the replay gave that origin a later stamp.
-    fn convert_id(&mut self, stored_id: u64, snapshots: &Snapshots) -> Option<u64> {
-        if !self.0.get(&stored_id).is_some_and(|id| snapshots.origins.contains_key(id)) {
-            self.0 = snapshots.origins.iter().map(|(id, origin)| (compute_stored_id(origin), *id)).collect();
-        }
-        self.0.get(&stored_id).copied()
-    }
-}
-
-fn compute_stored_id(origin: &Origin) -> u64 {
+pub(super) fn compute_stored_id(origin: &Origin) -> u64 {
     let store_range =
         |range: DotRange| store3::DotRange { writer: range.writer.0, first: range.first, last: range.last };
     compute_hash(&(Vec::from_iter(origin.cut.ranges().map(store_range)), origin.stamp.0))
@@ -97,17 +81,10 @@ pub(super) fn convert_event(
         Committed(dot) => Event::Committed(dot.into()),
         Forwarded(dot) => Event::Forwarded(dot.into()),
         Advanced(dots) => Event::Advanced(dots.0, None),
-        Installed { boards, .. }
-            if boards.iter().any(|&(board, is_retained)| {
-                !is_retained && state.snapshots.get_staged(BoardId(board)).is_none()
-            }) =>
-        {
-            return Err(describe_damage("an installed snapshot has an unknown origin"));
+        Installed { boards, added } => {
+            let boards = boards.into_iter().map(|(board, is_retained)| (BoardId(board), is_retained));
+            Event::Installed { boards: check_installed_boards(boards.collect(), state)?, added: added.0 }
         }
-        Installed { boards, added } => Event::Installed {
-            boards: boards.into_iter().map(|(board, is_retained)| (BoardId(board), is_retained)).collect(),
-            added: added.0,
-        },
         BoardsCreated(boards) => Event::BoardsCreated(boards.into()),
         BoardsNamed(names) => {
             Event::BoardsNamed(names.into_iter().map(|(board, name)| (BoardId(board), name)).collect())
@@ -116,12 +93,8 @@ pub(super) fn convert_event(
             Event::ReplicaSetChanged { join: join.into(), leave: leave.into() }
         }
         OriginLearned(origin) => Event::OriginLearned(convert_origin(origin, state)),
-        // A peer sends the snapshot again.
-        PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_none() => {
-            Event::SnapshotsDropped {
-                staged: BoardSet::from_iter([BoardId(board)]),
-                retained: BoardSet::default(),
-            }
+        PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_err() => {
+            drop_staged_snapshot(BoardId(board))
         }
         PieceStaged(board, piece) => {
             Event::PieceStaged(BoardId(board), convert_piece(piece, &state.snapshots, origin_ids)?)
@@ -203,9 +176,7 @@ fn convert_snapshots(
 ) -> Result<Snapshots, StoreError> {
     let mut snapshots = Snapshots::default();
     for (stored_id, origin) in stored.origins {
-        let origin = convert_origin(origin, state);
-        origin_ids.0.insert(stored_id, origin.compute_id());
-        snapshots.origins.insert(origin.compute_id(), origin);
+        origin_ids.insert_origin(stored_id, convert_origin(origin, state), &mut snapshots);
     }
     for (board, pieces) in stored.staged {
         let pieces = pieces.into_iter().map(|piece| convert_piece(piece, &snapshots, origin_ids));
@@ -230,9 +201,7 @@ fn convert_piece(
     origin_ids: &mut OriginIds,
 ) -> Result<Piece, StoreError> {
     Ok(Piece {
-        origin_id: origin_ids.convert_id(stored.origin_id, snapshots).ok_or_else(|| {
-            describe_damage(format!("a snapshot has the unknown origin_id {}", stored.origin_id))
-        })?,
+        origin_id: origin_ids.convert_id(stored.origin_id, snapshots)?,
         heads: stored.heads.0,
         start: stored.start,
         end: stored.end,
@@ -363,12 +332,12 @@ mod tests {
         };
         let (stored_id, left) =
             (compute_stored_id(&learned), Origin { dependencies: dots, ..learned.clone() });
-        let mut origin_ids = OriginIds::default();
+        let mut origin_ids = OriginIds::new(compute_stored_id);
         for origin in [left.clone(), learned, left] {
             let (id, mut snapshots) = (origin.compute_id(), Snapshots::default());
             snapshots.origins.insert(id, origin);
-            assert_eq!(origin_ids.convert_id(stored_id, &snapshots), Some(id));
+            assert_eq!(origin_ids.convert_id(stored_id, &snapshots), Ok(id));
         }
-        assert_eq!(origin_ids.convert_id(stored_id, &Snapshots::default()), None);
+        assert!(origin_ids.convert_id(stored_id, &Snapshots::default()).is_err());
     }
 }
