@@ -3,12 +3,17 @@
 //! The body is the same in memory, on disk and in bulk frames:
 //!
 //! ```text
-//! varint        0 for a trimmed entry, otherwise 1 + the count of header dots
-//! header dots   (writer: u64 LE, sequence: varint): an optional request hash, then the dependencies, ascending
+//! 80 00         only in a trimmed entry with header dots
+//! varint        0 for a trimmed entry without header dots, otherwise 1 + their count
+//! header dots   (writer: u64 LE, sequence: varint): the tags, then the dependencies, ascending
 //! slices        (board: u64 LE, length: varint, operations), ascending by board, to the end
 //! ```
+//!
+//! A *tag* is a header dot with the sequence number 0: an optional [`RequestHash`], then any [`Exemption`]s. A trimmed entry
+//! keeps its tags.
 
 use bytes::Bytes;
+use smallvec::SmallVec;
 
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Dot, Stamp, WriterId};
@@ -18,6 +23,9 @@ pub const MAX_ENTRY_LENGTH: usize = 16 << 20;
 
 /// The bytes that an entry occupies on disk besides its body.
 const ENTRY_OVERHEAD_BYTES: u64 = 12;
+
+/// A varint of 0 that is not minimal, so no other body starts with it.
+const TAGGED_TRIMMED_PREFIX: [u8; 2] = [0x80, 0];
 
 /// A hash of the `request_id` of a transaction. A restored device recognizes a repeated request by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +56,21 @@ impl RequestHash {
     }
 }
 
+/// Says that the author of an entry had excluded a void entry from its boards, and so has copied no version from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Exemption(u64);
+
+impl Exemption {
+    pub fn new(void_dot: Dot) -> Self {
+        let hash = crate::serialization::compute_hash(&(void_dot.writer.0, void_dot.sequence));
+        Self(hash | 1 << (u64::BITS - 1))
+    }
+
+    pub fn to_header_dot(self) -> Dot {
+        Dot::new(WriterId(self.0), 0)
+    }
+}
+
 /// An entry that owns its body. It is *whole* (dependencies and every slice) or *trimmed* (some slices).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -69,7 +92,8 @@ impl Entry {
         slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,
     ) -> Self {
         let mut body = Vec::with_capacity(128);
-        write_body(&mut body, dependencies, slices);
+        write_header(&mut body, dependencies.is_some(), dependencies.unwrap_or_default());
+        write_slices(&mut body, slices);
         Self { dot, stamp, body: body.into() }
     }
 
@@ -100,7 +124,7 @@ impl<'a> EntryRef<'a> {
     /// Whether the entry has its dependencies and every slice.
     #[inline]
     pub fn is_whole(self) -> bool {
-        self.body.first().is_some_and(|&byte| byte != 0)
+        self.body.first().is_some_and(|&byte| byte != 0) && !self.body.starts_with(&TAGGED_TRIMMED_PREFIX)
     }
 
     /// The bytes that the entry takes of a relay budget.
@@ -112,21 +136,30 @@ impl<'a> EntryRef<'a> {
     /// The dependencies other than the writer's previous entry. A trimmed entry has none.
     #[inline]
     pub fn dependencies(self) -> impl Iterator<Item = Dot> + 'a {
-        let dots = self.list_header_dots().enumerate();
-        dots.filter(|&(index, dot)| index > 0 || RequestHash::from_header_dot(dot).is_none())
-            .map(|(_, dot)| dot)
+        self.list_header_dots().skip_while(|dot| dot.sequence == 0)
     }
 
-    /// The hash of the transaction's `request_id`, if it had one. A trimmed entry has none.
+    /// The hash of the transaction's `request_id`, if it had one. An entry that a release before 0.6 has trimmed has none.
     #[inline]
     pub fn request_hash(self) -> Option<RequestHash> {
         self.list_header_dots().next().and_then(RequestHash::from_header_dot)
     }
 
-    /// The request hash, if any, and the dependencies.
+    /// Whether the header has `exemption`.
+    pub fn has_exemption(self, exemption: Exemption) -> bool {
+        self.list_tags().any(|tag| tag == exemption.to_header_dot())
+    }
+
+    /// The request hash, if any, and the exemptions.
+    #[inline]
+    pub(crate) fn list_tags(self) -> impl Iterator<Item = Dot> + 'a {
+        self.list_header_dots().take_while(|dot| dot.sequence == 0)
+    }
+
+    /// The tags and the dependencies.
     #[inline]
     pub(crate) fn list_header_dots(self) -> impl Iterator<Item = Dot> + 'a {
-        let mut reader = Reader::new(self.body);
+        let mut reader = self.skip_prefix();
         let count = reader.read_varint().unwrap_or(0);
         (1..count).map_while(move |_| read_dependency(&mut reader).ok())
     }
@@ -139,15 +172,26 @@ impl<'a> EntryRef<'a> {
     }
 
     /// A trimmed entry with the slices whose board satisfies `predicate`.
-    pub fn trim(self, mut predicate: impl FnMut(BoardId) -> bool) -> Entry {
-        Entry::new(self.dot, self.stamp, None, self.slices().filter(|(board, _)| predicate(*board)))
+    pub fn trim(self, predicate: impl FnMut(BoardId) -> bool) -> Entry {
+        let mut body = Vec::with_capacity(128);
+        self.trim_into(&mut body, predicate);
+        Entry { dot: self.dot, stamp: self.stamp, body: body.into() }
     }
 
     /// Like [`EntryRef::trim`], with the body in `buffer`.
     pub fn trim_into(self, buffer: &mut Vec<u8>, mut predicate: impl FnMut(BoardId) -> bool) -> EntryRef<'_> {
         buffer.clear();
-        write_body(buffer, None, self.slices().filter(|(board, _)| predicate(*board)));
+        write_header(buffer, false, &SmallVec::<[Dot; 2]>::from_iter(self.list_tags()));
+        write_slices(buffer, self.slices().filter(|(board, _)| predicate(*board)));
         EntryRef { dot: self.dot, stamp: self.stamp, body: buffer }
+    }
+
+    /// The entry with the same header and other `slices`, which must be ascending by board.
+    pub fn with_slices<'b>(self, slices: impl IntoIterator<Item = (BoardId, &'b [u8])>) -> Entry {
+        let mut body = Vec::with_capacity(self.body.len());
+        write_header(&mut body, self.is_whole(), &Vec::from_iter(self.list_header_dots()));
+        write_slices(&mut body, slices);
+        Entry { dot: self.dot, stamp: self.stamp, body: body.into() }
     }
 
     /// Checks the layout of the body, and each slice with `validate_slice`.
@@ -167,6 +211,9 @@ impl<'a> EntryRef<'a> {
         if !self.dependencies().all(Dot::is_valid) || !self.dependencies().is_sorted_by(|a, b| a < b) {
             return Err(DecodeError::Malformed("dependencies are invalid or not ascending"));
         }
+        if !self.is_whole() && self.dependencies().next().is_some() {
+            return Err(DecodeError::Malformed("a trimmed entry has dependencies"));
+        }
         let mut previous_board = None;
         while !reader.is_empty() {
             let (board, operations) = read_slice(&mut reader)?;
@@ -179,8 +226,13 @@ impl<'a> EntryRef<'a> {
     }
 
     #[inline]
+    fn skip_prefix(self) -> Reader<'a> {
+        Reader::new(self.body.strip_prefix(&TAGGED_TRIMMED_PREFIX).unwrap_or(self.body))
+    }
+
+    #[inline]
     fn skip_dependencies(self) -> Result<Reader<'a>, DecodeError> {
-        let mut reader = Reader::new(self.body);
+        let mut reader = self.skip_prefix();
         for _ in 1..reader.read_varint()? {
             read_dependency(&mut reader)?;
         }
@@ -196,16 +248,22 @@ pub(crate) fn split_bodies(headers: Vec<(Dot, Stamp, usize)>, mut bodies: Bytes)
         .collect()
 }
 
-pub(crate) fn write_body<'a>(
-    body: &mut Vec<u8>,
-    dependencies: Option<&[Dot]>,
-    slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,
-) {
-    write_varint(body, dependencies.map_or(0, |dots| dots.len() as u64 + 1));
-    for dependency in dependencies.unwrap_or_default() {
-        body.extend_from_slice(&dependency.writer.0.to_le_bytes());
-        write_varint(body, dependency.sequence.into());
+#[inline]
+pub(crate) fn write_header(body: &mut Vec<u8>, is_whole: bool, header_dots: &[Dot]) {
+    if !is_whole && header_dots.is_empty() {
+        return body.push(0);
     }
+    if !is_whole {
+        body.extend_from_slice(&TAGGED_TRIMMED_PREFIX);
+    }
+    write_varint(body, header_dots.len() as u64 + 1);
+    for dot in header_dots {
+        body.extend_from_slice(&dot.writer.0.to_le_bytes());
+        write_varint(body, dot.sequence.into());
+    }
+}
+
+pub(crate) fn write_slices<'a>(body: &mut Vec<u8>, slices: impl IntoIterator<Item = (BoardId, &'a [u8])>) {
     for (board, operations) in slices {
         body.extend_from_slice(&board.0.to_le_bytes());
         write_prefixed(body, operations);

@@ -136,7 +136,7 @@ impl<S: Store> Replica<S> {
         let own = entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device);
         let returned: DotSet = own.clone().map(|entry| entry.dot).collect();
         let has_request = own.clone().any(|entry| entry.as_ref().request_hash().is_some());
-        for entry in own {
+        for entry in own.filter(|entry| entry.as_ref().is_whole()) {
             if let Some(key) = entry.as_ref().request_hash().map(create_hash_key)
                 && self.store.get_value(Table::Requests, &key)?.is_none()
             {

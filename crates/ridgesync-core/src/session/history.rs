@@ -6,10 +6,11 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
+use smallvec::SmallVec;
 
 use crate::board_set::BoardFilter;
 use crate::causality::{Edge, WriterIndices, push_edges, reduce_heads};
-use crate::entry::{split_bodies, write_body};
+use crate::entry::{split_bodies, write_header, write_slices};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::varint::{Reader, write_prefixed};
@@ -40,6 +41,8 @@ struct Run {
     /// From its first entry to its last, once it is part of a history.
     range: Option<DotRange>,
     stamps: Vec<(u32, Stamp)>,
+    /// The writer of each of an entry's [tags](EntryRef::list_tags).
+    tags: Vec<(u32, WriterId)>,
     edges: Vec<Edge>,
     slices: Vec<Slice>,
     /// The length-prefixed operations of `slices`.
@@ -96,16 +99,13 @@ impl History {
             located.extend(hits.iter().map(|slice| (*slice, run.get_operations(*slice))));
             for slices in located.chunk_by(|(left, _), (right, _)| left.sequence == right.sequence) {
                 let (start, sequence) = (bodies.len(), slices[0].0.sequence);
-                write_body(
+                let dot = Dot::new(range.writer, sequence);
+                write_header(&mut bodies, false, &run.list_tags(dot));
+                write_slices(
                     &mut bodies,
-                    None,
                     slices.iter().map(|(slice, operations)| (slice.board, *operations)),
                 );
-                headers.push((
-                    Dot::new(range.writer, sequence),
-                    run.get_stamp(sequence),
-                    bodies.len() - start,
-                ));
+                headers.push((dot, run.get_stamp(sequence), bodies.len() - start));
             }
         }
         split_bodies(headers, bodies.into())
@@ -209,6 +209,7 @@ impl Run {
     ) {
         let sequence = entry.dot.sequence;
         self.stamps.push((sequence, entry.stamp));
+        self.tags.extend(entry.list_tags().map(|tag| (sequence, tag.writer)));
         push_edges(&mut self.edges, entry, indices);
         for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
             self.slices.push(Slice { board, sequence, word_offset: count_words(&self.operations) });
@@ -229,6 +230,7 @@ impl Run {
         let word_count = count_words(&target.operations);
         self.slices.iter_mut().for_each(|slice| slice.word_offset += word_count);
         append_exact(&mut target.stamps, &mut self.stamps);
+        append_exact(&mut target.tags, &mut self.tags);
         append_exact(&mut target.edges, &mut self.edges);
         append_exact(&mut target.slices, &mut self.slices);
         append_exact(&mut target.operations, &mut self.operations);
@@ -245,6 +247,12 @@ impl Run {
         row.unwrap_or_else(|| &self.stamps[self.stamps.partition_point(|row| row.0 < sequence)]).1
     }
 
+    #[inline]
+    fn list_tags(&self, dot: Dot) -> SmallVec<[Dot; 2]> {
+        let rows = select_range(&self.tags, dot.into(), |(sequence, _)| *sequence);
+        rows.iter().map(|&(_, writer)| Dot::new(writer, 0)).collect()
+    }
+
     fn list_slices(&self, range: DotRange) -> std::slice::Iter<'_, Slice> {
         select_range(&self.slices, range, |slice| slice.sequence).iter()
     }
@@ -258,6 +266,7 @@ impl Run {
     #[inline]
     fn count_bytes(&self) -> usize {
         size_of_val(&self.stamps[..])
+            + size_of_val(&self.tags[..])
             + size_of_val(&self.edges[..])
             + size_of_val(&self.slices[..])
             + self.operations.len()
@@ -358,6 +367,7 @@ mod tests {
     use super::*;
     use crate::MemoryStore;
     use crate::causality::DependencyGraph;
+    use crate::entry::RequestHash;
     use crate::store::Store;
 
     /// Each row is an author, the distance to the entry that it depends on, and a mask of boards.
@@ -366,12 +376,13 @@ mod tests {
         for (index, &(writer, distance, board_mask)) in rows.iter().enumerate() {
             let count = entries.iter().filter(|entry| entry.dot.writer.0 == writer).count();
             let dependency = index.checked_sub(distance).map(|index| entries[index].dot);
+            let request = (index % 3 == 0).then(|| RequestHash::new(&index.to_string()).to_header_dot());
             let operations = vec![index as u8; distance];
             let boards = (0..4).filter(|board| board_mask >> board & 1 == 1);
             entries.push(Entry::new(
                 Dot::new(WriterId(writer), count as u32 + 1),
                 Stamp(index as u64),
-                Some(dependency.as_slice()),
+                Some(&Vec::from_iter(request.into_iter().chain(dependency))),
                 boards.map(|board| (BoardId(board), &operations[..])),
             ));
         }

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::codec::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
 use crate::codec::models::shapes::{OperationKind, write_signature_key};
+use crate::entry::write_header;
 use crate::items::limits::MAX_ID_LENGTH;
 use crate::items::{Birth, Content, Effect, ItemKey, Location, SliceOperation, parse_slice};
 use crate::varint::{write_prefixed, write_varint};
@@ -71,11 +72,10 @@ impl<'a> SourceEntry<'a> {
         self.key.clear();
         // Everything but the operations. Only a canonical varint has the length of its canonical form.
         let (framing, mut length, mut element_count) = (&mut self.key, 0, 0);
-        write_dependencies(
-            framing,
-            entry.is_whole().then(|| (entry.list_header_dots().count(), entry.list_header_dots())),
-        );
-        if !entry.body.starts_with(framing) {
+        write_header(framing, entry.is_whole(), &SmallVec::<[Dot; 4]>::from_iter(entry.list_header_dots()));
+        // Exemptions are rare, so they have no model.
+        let has_exemption = entry.list_tags().count() > usize::from(entry.request_hash().is_some());
+        if has_exemption || !entry.body.starts_with(framing) {
             return false;
         }
         for (board, slice) in entry.slices() {
@@ -267,10 +267,10 @@ impl EntryBuilder {
     }
 
     /// Appends the body to `output`, and starts the next entry.
-    pub fn write_body(&mut self, dependencies: Option<&[Dot]>, output: &mut Vec<u8>) {
+    pub fn write_body(&mut self, is_whole: bool, header_dots: &[Dot], output: &mut Vec<u8>) {
         let bytes = &self.bytes;
         self.parts.sort_by_key(|(board, (id, birth), _)| (*board, &bytes[id.clone()], *birth));
-        write_dependencies(output, dependencies.map(|dots| (dots.len(), dots.iter().copied())));
+        write_header(output, is_whole, header_dots);
         for parts in self.parts.chunk_by(|a, b| a.0 == b.0) {
             output.extend_from_slice(&parts[0].0.0.to_le_bytes());
             write_varint(output, parts.iter().map(|part| part.2.len() as u64).sum());
@@ -279,14 +279,5 @@ impl EntryBuilder {
         self.parts.clear();
         self.bytes.clear();
         self.operation_length = 0;
-    }
-}
-
-/// Writes the start of a body as [`Entry::new`](crate::Entry::new) does, but into a buffer that is reused.
-fn write_dependencies(body: &mut Vec<u8>, dependencies: Option<(usize, impl Iterator<Item = Dot>)>) {
-    write_varint(body, dependencies.as_ref().map_or(0, |(count, _)| *count as u64 + 1));
-    for dot in dependencies.into_iter().flat_map(|(_, dots)| dots) {
-        body.extend_from_slice(&dot.writer.0.to_le_bytes());
-        write_varint(body, dot.sequence.into());
     }
 }

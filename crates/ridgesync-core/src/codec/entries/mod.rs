@@ -70,7 +70,7 @@ pub struct EntryModel {
     is_whole: [BitModel; 2],
     was_whole: bool,
     has_request_hash: BitModel,
-    dependencies: Vec<Dot>,
+    header_dots: Vec<Dot>,
 }
 
 impl EntryModel {
@@ -111,15 +111,15 @@ impl EntryModel {
         }
         let is_whole = self.is_whole[usize::from(self.was_whole)].code(coder, entry.is_whole());
         self.was_whole = is_whole;
+        self.header_dots.clear();
         if is_whole {
-            self.dependencies.clear();
-            self.dependencies.extend(entry.dependencies());
-            self.writers.code_dependencies(coder, writer, &mut self.dependencies, MAX_MODELLED_LENGTH / 8)?;
-            let hash = entry.request_hash();
-            if self.has_request_hash.code(coder, hash.is_some()) {
-                let bits = coder.code_raw_bits(hash.map_or(0, |hash| hash.0), RequestHash::BIT_COUNT);
-                self.dependencies.insert(0, RequestHash(bits).to_header_dot());
-            }
+            self.header_dots.extend(entry.dependencies());
+            self.writers.code_dependencies(coder, writer, &mut self.header_dots, MAX_MODELLED_LENGTH / 8)?;
+        }
+        let hash = entry.request_hash();
+        if self.has_request_hash.code(coder, hash.is_some()) {
+            let bits = coder.code_raw_bits(hash.map_or(0, |hash| hash.0), RequestHash::BIT_COUNT);
+            self.header_dots.insert(0, RequestHash(bits).to_header_dot());
         }
         coder.set_column(Column::Stamps);
         let time = source.operations.first().and_then(|source| source.operation.time);
@@ -128,7 +128,7 @@ impl EntryModel {
         let group = self.shared.boards.find_group(Member::Writer(writer));
         self.code_slices(coder, source, (group, stamp, is_whole))?;
         if !C::IS_ENCODER {
-            self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);
+            self.operations.builder.write_body(is_whole, &self.header_dots, output);
         }
         Ok((dot, stamp))
     }
