@@ -12,6 +12,7 @@ import signal
 import subprocess
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -202,25 +203,38 @@ def observe_node(node: Node) -> dict[str, Any]:
     }
 
 
-def compute_expected(nodes: dict[str, Node]) -> dict[str, Any]:
+def record_answers(nodes: dict[str, Node], pairs: list[tuple[str, str]]) -> dict[str, Any]:
+    """What `nodes` show now, after each meeting of `pairs`, and after convergence."""
     devices = {name: observe_node(node) for name, node in nodes.items()}
     any_operation = build_delete(devices["dispatcher"]["boards"][0]["id"], "absent")
     request_ids = {
         key: nodes["dispatcher"].commit(any_operation, request_id=key) for key in ("archived", "unforwarded")
     }
     meetings = []
-    for dialer, listener in MEETINGS:
+    for dialer, listener in pairs:
         before = observe_node(nodes[dialer])["items"]
         nodes[dialer].sync(nodes[listener])
         items = observe_node(nodes[dialer])["items"]
         require(items != before, f"{dialer} shows nothing new after meeting {listener}")
         meetings.append({"dialer": dialer, "listener": listener, "items": items})
     archive = nodes["archive"]
-    require(archive.get_status()["totals"]["path_counts"]["transfer_resumed"], "no transfer was staged")
     for tablet in [node for node in nodes.values() if node is not archive] * 3:
         tablet.sync(archive)
-    converged = observe_node(archive)["items"]
-    return {"devices": devices, "request_ids": request_ids, "meetings": meetings, "converged": converged}
+    converged = observe_node(archive)
+    return {
+        "devices": devices,
+        "request_ids": request_ids,
+        "meetings": meetings,
+        "converged": converged["items"],
+        "converged_listings": {key: converged[key] for key in ("boards", "conflicts")},
+    }
+
+
+def compute_expected(nodes: dict[str, Node]) -> dict[str, Any]:
+    expected = record_answers(nodes, MEETINGS)
+    path_counts = nodes["archive"].get_status()["totals"]["path_counts"]
+    require(path_counts["transfer_resumed"], "no transfer was staged")
+    return expected
 
 
 def copy_fleet(fleet: Fleet, nodes: dict[str, Node], target: Path) -> None:
@@ -228,15 +242,16 @@ def copy_fleet(fleet: Fleet, nodes: dict[str, Node], target: Path) -> None:
         shutil.copytree(fleet.directory / name, target / name)
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, required=True)
-    parser.add_argument("--output", type=Path, required=True, help="the .tar.zst file to write")
-    arguments = parser.parse_args()
+def record_fixture(
+    binary: Path,
+    output: Path,
+    write_fleet: Callable[[Fleet], None],
+    observe_fleet: Callable[[dict[str, Node]], dict[str, Any]],
+) -> None:
     with tempfile.TemporaryDirectory() as work_directory, tempfile.TemporaryDirectory() as content_directory:
-        fleet, content = Fleet(arguments.binary.resolve(), Path(work_directory)), Path(content_directory)
+        fleet, content = Fleet(binary.resolve(), Path(work_directory)), Path(content_directory)
         try:
-            write_history(fleet)
+            write_fleet(fleet)
             nodes = {node.name: node for node in fleet.nodes if node.process}
             for variant, signal_number in (("killed", signal.SIGKILL), ("stopped", signal.SIGTERM)):
                 for node in nodes.values():
@@ -244,13 +259,21 @@ def main() -> None:
                 copy_fleet(fleet, nodes, content / variant)
                 for node in nodes.values():
                     node.start()
-            expected = compute_expected(nodes) | {"recorded_at_s": int(time.time())}
+            expected = observe_fleet(nodes) | {"recorded_at_s": int(time.time())}
         finally:
             fleet.close()
         (content / "expected.json").write_text(json.dumps(expected))
         options = ["--owner=0", "--group=0", "--sort=name", "-I", "zstd -19 --long=27"]
-        subprocess.run(["tar", *options, "-cf", arguments.output.resolve(), "."], cwd=content, check=True)
+        subprocess.run(["tar", *options, "-cf", output.resolve(), "."], cwd=content, check=True)
+
+
+def build_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("--binary", type=Path, required=True)
+    parser.add_argument("--output", type=Path, required=True, help="the .tar.zst file to write")
+    return parser
 
 
 if __name__ == "__main__":
-    main()
+    arguments = build_parser(__doc__).parse_args()
+    record_fixture(arguments.binary, arguments.output, write_history, compute_expected)

@@ -13,14 +13,17 @@ use serde::Deserialize;
 
 use crate::support::*;
 
-const FIXTURES: [&[u8]; 3] = [
-    include_bytes!("fixtures/store-format-2.tar.zst"),
-    include_bytes!("fixtures/store-format-3.tar.zst"),
-    include_bytes!("fixtures/store-format-4.tar.zst"),
+const FIXTURES: [(&str, &[u8]); 5] = [
+    ("format 2", include_bytes!("fixtures/store-format-2.tar.zst")),
+    ("format 3", include_bytes!("fixtures/store-format-3.tar.zst")),
+    ("format 4", include_bytes!("fixtures/store-format-4.tar.zst")),
+    ("format 5", include_bytes!("fixtures/store-format-5.tar.zst")),
+    ("format 5 with faults", include_bytes!("fixtures/store-format-5-faults.tar.zst")),
 ];
 const YEAR_S: i64 = 365 * 86_400;
 
 type Items = BTreeMap<BoardId, BoardContent>;
+type Conflicts = Vec<BTreeMap<String, serde_json::Value>>;
 
 /// The answers of the released binary.
 #[derive(Deserialize)]
@@ -31,13 +34,22 @@ struct Expected {
     request_ids: BTreeMap<String, Dot>,
     meetings: Vec<ExpectedMeeting>,
     converged: Items,
+    /// Recorded from format 5 on.
+    converged_listings: Option<ExpectedListings>,
+}
+
+/// What the archive lists after convergence.
+#[derive(Deserialize)]
+struct ExpectedListings {
+    boards: Vec<BoardInfo>,
+    conflicts: Conflicts,
 }
 
 #[derive(Deserialize)]
 struct ExpectedDevice {
     boards: Vec<BoardInfo>,
     items: Items,
-    conflicts: Vec<BTreeMap<String, serde_json::Value>>,
+    conflicts: Conflicts,
     status: BTreeMap<String, serde_json::Value>,
 }
 
@@ -60,9 +72,9 @@ struct ReleasedFleet {
 impl ReleasedFleet {
     /// Unpacks each fixture as it was after SIGKILL and after SIGTERM.
     fn unpack_all() -> impl Iterator<Item = Self> {
-        let variants = (2..).zip(FIXTURES).flat_map(|fixture| [(fixture, "killed"), (fixture, "stopped")]);
-        variants.map(|((format_version, bytes), variant)| {
-            println!("opening the {variant} directories of format {format_version}");
+        let variants = FIXTURES.into_iter().flat_map(|fixture| [(fixture, "killed"), (fixture, "stopped")]);
+        variants.map(|((label, bytes), variant)| {
+            println!("opening the {variant} directories of {label}");
             let fleet = Fleet(tempfile::tempdir().unwrap());
             tar::Archive::new(zstd::Decoder::new(bytes).unwrap()).unpack(&fleet.0).unwrap();
             for entry in fs::read_dir(fleet.get_path(variant)).unwrap().map(Result::unwrap) {
@@ -111,6 +123,20 @@ impl ReleasedFleet {
             }
         }
     }
+
+    async fn assert_converged_listings(&self) {
+        let Some(listings) = &self.expected.converged_listings else { return };
+        for (name, node) in &self.nodes {
+            let view = node.view();
+            for expected in listings.boards.iter().filter(|board| view.boards().contains_key(&board.id)) {
+                let board = view.get_board_info(expected.id);
+                assert_eq!((&board.name, board.closed), (&expected.name, expected.closed), "{name}");
+            }
+            if node.info().is_archive {
+                assert_conflicts(node, &listings.conflicts).await;
+            }
+        }
+    }
 }
 
 async fn call_api<T>(node: &Node, call: impl FnOnce(&Client) -> T) -> T {
@@ -123,6 +149,17 @@ async fn call_api<T>(node: &Node, call: impl FnOnce(&Client) -> T) -> T {
 
 async fn read_items(node: &Node) -> Items {
     call_api(node, |client| client.read(&ReadRequest::default()).unwrap().boards).await
+}
+
+async fn assert_conflicts(node: &Node, expected: &Conflicts) {
+    let name = &node.info().name;
+    let conflicts = call_api(node, |client| client.list_conflicts(None).unwrap()).await;
+    assert_eq!(conflicts.len(), expected.len(), "{name} lists {conflicts:?}, expected {expected:?}");
+    // Later releases add fields, such as `id`.
+    for (conflict, expected) in conflicts.iter().zip(expected) {
+        let conflict = serde_json::to_value(conflict).unwrap();
+        expected.iter().for_each(|(key, value)| assert_eq!(&conflict[key], value, "{key} of {name}"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -139,15 +176,7 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 }
                 assert_eq!(node.view().list_boards(), expected_boards, "{name}");
                 assert_eq!(read_items(node).await, expected.items, "{name}");
-                let conflicts = call_api(node, |client| client.list_conflicts(None).unwrap()).await;
-                assert_eq!(conflicts.len(), expected.conflicts.len(), "the conflicts of {name}");
-                // Later releases add fields, such as `id`.
-                for (conflict, expected) in conflicts.iter().zip(&expected.conflicts) {
-                    let conflict = serde_json::to_value(conflict).unwrap();
-                    expected
-                        .iter()
-                        .for_each(|(key, value)| assert_eq!(&conflict[key], value, "{key} of {name}"));
-                }
+                assert_conflicts(node, &expected.conflicts).await;
                 let status = serde_json::to_value(node.get_status().await.unwrap()).unwrap();
                 for (key, value) in &expected.status {
                     assert_eq!(&status[key], value, "{key} of {name}");
@@ -188,6 +217,8 @@ async fn stored_history_is_served_and_the_fleet_converges() {
         sync_nodes(&new_archive, &released.nodes["archive"]).await;
         assert_eq!(read_items(&new_archive).await, released.expected.converged);
         assert_eq!(new_archive.view().notices().count(), 2);
+        released.nodes.insert("archive-2".into(), new_archive);
+        released.assert_converged_listings().await;
         released.stop_all_undamaged().await;
     }
 }
@@ -210,6 +241,32 @@ async fn commits_a_year_later_survive_a_restart_and_spread() {
         }
         released.stop_all_undamaged().await;
         released.start_all().await;
+        released.sync_all().await;
+        released.assert_converged(&expected).await;
+        released.stop_all_undamaged().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_write_after_the_upgrade_beats_each_released_value() {
+    for mut released in ReleasedFleet::unpack_all() {
+        released.start_all().await;
+        released.sync_all().await;
+        let mut expected = released.expected.converged.clone();
+        let author = released.start_node("newcomer").await;
+        author.change_replica_set(expected.keys().copied().collect(), vec![]).await.unwrap();
+        sync_nodes(&author, &released.nodes["archive"]).await;
+        for (board, content) in
+            expected.iter_mut().filter(|(id, _)| !author.view().get_board_info(**id).closed)
+        {
+            for (id, item) in content.items.iter_mut().filter(|(_, item)| !item.fields.is_empty()) {
+                item.fields.values_mut().for_each(|value| *value = id.clone().into());
+                let set =
+                    serde_json::json!([{"op": "set", "board": board, "item": id, "fields": item.fields}]);
+                author.commit(serde_json::from_value(set).unwrap(), None).await.unwrap();
+            }
+        }
+        released.nodes.insert("newcomer".into(), author);
         released.sync_all().await;
         released.assert_converged(&expected).await;
         released.stop_all_undamaged().await;
