@@ -18,7 +18,7 @@ pub struct Precondition {
     pub board: BoardId,
     /// The item id.
     pub item: String,
-    /// The expected values. `None` expects that the item has no such field.
+    /// The expected values of fields or counters. `None` expects that the item has no such field.
     #[serde(default)]
     pub fields: BTreeMap<String, Option<Value>>,
 }
@@ -37,14 +37,21 @@ impl Precondition {
                     "field {name:?} of item {item:?} on board {board} has a value that has not arrived yet"
                 )));
             }
-            let (expected, actual) = (expected.as_ref(), shown.fields.get(name));
+            let count =
+                shown.counters.get(name).filter(|_| expected.is_some()).map(|&count| Value::Int(count));
+            let (expected, field) = (expected.as_ref(), shown.fields.get(name));
+            let (kind, actual) = if field.is_none() && count.is_some() {
+                ("counter", count.as_ref())
+            } else {
+                ("field", field)
+            };
             let is_padded = expected
                 .zip(actual)
                 .is_some_and(|(expected, actual)| expected.is_padded_form_of(actual.as_ref()));
             if !are_equal(expected, actual) && !is_padded {
                 let (expected, actual) = (describe_value(expected), describe_value(actual));
                 return Err(ReplicaError::PreconditionFailed(format!(
-                    "field {name:?} of item {item:?} on board {board} is {actual}, expected {expected}"
+                    "{kind} {name:?} of item {item:?} on board {board} is {actual}, expected {expected}"
                 )));
             }
         }

@@ -17,7 +17,7 @@ pub fn check_exact_numbers(text: &[u8]) -> Result<()> {
             Token::Number(number) => {
                 if let Some(stored) = find_rounded_value(number) {
                     return Err(Error::InvalidArgument(format!(
-                        "{:.300}: the number {number:.100} would be stored as {stored:e}; send it as a string",
+                        "{:.300}: the number {number:.100} would be stored as {stored:e}; send it as a string, or as that double",
                         String::from_utf8_lossy(member_name)
                     )));
                 }
@@ -107,16 +107,18 @@ fn find_rounded_value(number: &str) -> Option<f64> {
         return None;
     }
     let value = number.parse::<f64>().ok().filter(|value| value.is_finite())?;
+    if !number.contains(['.', 'e', 'E']) {
+        return (format!("{value:.0}") != number).then_some(value);
+    }
     let digits = list_significant_digits(number);
     if digits == list_significant_digits(&format!("{value:e}")) {
         return None;
     }
     // `printf("%.17g", 0.1)` gives 0.10000000000000001, which names the same `f64` as 0.1.
-    let is_long_form = number.contains(['.', 'e', 'E'])
-        && u16::try_from(digits.len()).is_ok_and(|digit_count| {
-            let precision = usize::from(digit_count.saturating_sub(1)).min(1000);
-            digits == list_significant_digits(&format!("{value:.precision$e}"))
-        });
+    let is_long_form = u16::try_from(digits.len()).is_ok_and(|digit_count| {
+        let precision = usize::from(digit_count.saturating_sub(1)).min(1000);
+        digits == list_significant_digits(&format!("{value:.precision$e}"))
+    });
     (!is_long_form).then_some(value)
 }
 
@@ -138,7 +140,7 @@ mod tests {
 
     #[test]
     fn numbers_that_would_change_are_refused() {
-        let numbers = "89014103211118510720 18446744073709551616 -9223372036854775809 9007199254740993.0 \
+        let numbers = "89014103211118510720 89014103211118510000 18446744073709551616 -9223372036854775809 9007199254740993.0 \
             0.12345678901234567890123 1e-400 1.2345e-323 9.007199254740993e15";
         for number in numbers.split_whitespace() {
             assert!(!is_accepted(number), "{number}");
@@ -173,9 +175,14 @@ mod tests {
     proptest! {
         #[test]
         fn each_printed_form_of_a_float_is_accepted(value in prop::num::f64::NORMAL | prop::num::f64::SUBNORMAL) {
-            for number in [serde_json::json!(value).to_string(), value.to_string(), format!("{value:.16e}")] {
+            for number in [serde_json::json!(value).to_string(), format!("{value:e}"), format!("{value:.16e}")] {
                 prop_assert!(is_accepted(&number), "{number}");
             }
+            // Padded with zeros, a large double is another integer.
+            let number = value.to_string();
+            let is_other_integer = value.fract() == 0.0 && number != format!("{value:.0}");
+            let is_64_bit = number.parse::<i64>().is_ok() || number.parse::<u64>().is_ok();
+            prop_assert_eq!(is_accepted(&number), is_64_bit || !is_other_integer, "{}", number);
         }
 
         #[test]

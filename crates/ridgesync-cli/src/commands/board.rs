@@ -12,7 +12,7 @@ use serde_json::json;
 
 use crate::directory::{Directory, format_state};
 use crate::fields::{collect_fields, format_value, parse_field};
-use crate::output::{Output, escape_controls, format_count, format_list, format_table};
+use crate::output::{Output, escape_controls, format_count, format_list, format_table, print_warning};
 
 #[derive(clap::Args)]
 pub struct BoardArguments {
@@ -191,7 +191,11 @@ fn find_items(
         include_count: true,
         ..Default::default()
     };
-    let page = client.list_items(directory.resolve_active_board(&board)?, &query)?;
+    let board = directory.resolve_active_board(&board)?;
+    let page = client.list_items(board, &query)?;
+    if page.items.is_empty() && page.pending.is_empty() {
+        check_filter(client, board, &query.filter)?;
+    }
     let directory = &Directory::load_boards(client, list_source_boards(&page.pending))?;
     output.print(&page, || {
         let items: Vec<_> = page.items.iter().map(|found| (&found.id, &found.item)).collect();
@@ -216,6 +220,32 @@ fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) ->
         let empty_text = "No boards. `ridgesync sync` brings other devices' boards, and `ridgesync board create` makes one.";
         format_list(["ID", "STATE", "NAME"], rows, empty_text)
     })
+}
+
+/// Explains why `filter` matches nothing on `board`: fails if a condition is a comparison such as `status!=done`, and warns
+/// if no item has its name.
+fn check_filter(client: &Client, board: BoardId, filter: &BTreeMap<String, Option<Value>>) -> Result<()> {
+    let count_items = |filter| {
+        let query = ItemsQuery { filter, limit: Some(1), include_count: true, ..Default::default() };
+        client.list_items(board, &query).map(|page| page.total_count)
+    };
+    let item_count = count_items(BTreeMap::new())?;
+    for (name, value) in filter {
+        let value = value.as_ref().map(format_value).unwrap_or_default();
+        if count_items([(name.clone(), None)].into())? == item_count {
+            ensure!(
+                !name.trim_end().ends_with(['!', '<', '>', '~']),
+                "--where {:?} is not NAME=VALUE: only equality is supported, and no item has a field {name:?}",
+                format!("{name}={value}"),
+            );
+            print_warning(&format!("no item of this board has a field or a counter {name:?}"));
+        } else if value.starts_with(['=', '!', '<', '>', '~']) {
+            print_warning(&format!(
+                "--where supports only NAME=VALUE, and has compared {name:?} with the text {value:?}"
+            ));
+        }
+    }
+    Ok(())
 }
 
 fn format_board(directory: &Directory, id: BoardId, content: &BoardContent) -> String {

@@ -24,7 +24,7 @@ pub struct CommitOptions {
     /// Makes a retry safe: a second commit with this id writes nothing
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
-    /// Commit only if the first operation's item has this field value; may be repeated
+    /// Commit only if the first operation's item has this field value or count; may be repeated
     #[arg(long = "if", value_name = "NAME=VALUE", value_parser = parse_field)]
     expected_fields: Vec<(String, Value)>,
     /// Commit only if the first operation's item lacks this field; may be repeated

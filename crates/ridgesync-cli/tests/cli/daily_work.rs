@@ -296,3 +296,30 @@ fn a_pending_task_is_exported_and_editable_and_not_imported_again() {
     observer.run(&["item", "set", "t-1", "status=checked"]);
     assert_eq!(observer.run_json(&["item", "show", "t-1"])["fields"]["status"], "checked");
 }
+
+#[test]
+fn a_condition_that_cannot_match_is_explained() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let build_arguments = |condition| ["board", "find", "Division A tasks", "--where", condition];
+    for condition in ["status!=done", "acres>=3", "acres <= 3"] {
+        assert_contains(&device.run_failing(&build_arguments(condition)), &[condition, "only equality"]);
+    }
+    for (condition, expected_warning) in [("stauts=done", "\"stauts\""), ("status==done", "\"=done\"")] {
+        let output = device.create_command(&build_arguments(condition)).output().unwrap();
+        assert!(output.status.success());
+        assert_contains(&String::from_utf8_lossy(&output.stderr), &[expected_warning]);
+    }
+    assert!(device.create_command(&build_arguments("status=lost")).output().unwrap().stderr.is_empty());
+}
+
+#[test]
+fn a_precondition_can_name_a_counter() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let arguments = ["item", "add", "hose", "-1", "--if", "count=40"];
+    device.run(&arguments);
+    assert_contains(&device.run_failing(&arguments), &["counter \"count\"", "is 39, expected 40"]);
+}

@@ -190,10 +190,11 @@ fn items_named_like_totals_are_imported() {
 }
 
 /// Imports `content` on a new device, and returns each item as `BOARD/ID`, and the warnings.
-fn import_ids(content: &str) -> (String, String) {
+fn import_ids(content: &str, options: &[&str]) -> (String, String) {
     let fleet = Fleet::new();
     let device = fleet.start_tablet("tablet");
-    let summary = device.run_json(&["import", device.write_file("file.csv", content), "--board", "D"]);
+    let summary = device
+        .run_json(&[&["import", device.write_file("file.csv", content), "--board", "D"], options].concat());
     let format_id = |row: &Value| format!("{}/{}", row["board"], row["item"]).replace('"', "");
     (Vec::from_iter(device.export_rows().iter().map(format_id)).join(" "), summary["warnings"].to_string())
 }
@@ -202,7 +203,7 @@ fn import_ids(content: &str) -> (String, String) {
 #[track_caller]
 fn assert_imports(cases: &[(&str, &str)], expected_warning: &str) {
     for (content, expected_ids) in cases {
-        let (ids, warnings) = import_ids(content);
+        let (ids, warnings) = import_ids(content, &[]);
         assert_eq!(ids, *expected_ids, "{content:?}");
         assert!(warnings.contains(expected_warning), "{content:?} gives the warnings {warnings}");
     }
@@ -221,17 +222,50 @@ fn totals_with_row_counts_and_amounts_are_ignored() {
     assert_imports(&cases, "a row of totals is ignored");
 }
 
+/// Asserts that `content` is refused with `expected_fragments`, and that nothing is imported.
+#[track_caller]
+fn assert_refused(content: &str, expected_fragments: &[&str]) {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let error = device.run_failing(&["import", device.write_file("file.csv", content), "--board", "D"]);
+    assert_contains(&error, expected_fragments);
+    assert_eq!(device.run_json(&["status"])["active_board_count"], 0);
+}
+
 #[test]
-fn ambiguous_totals_are_imported_with_a_warning() {
+fn ambiguous_totals_need_an_option() {
     let cases = [
-        ("board,item,count\nA,a,40\nB,a,2\nTotal,a,42\n", "A/a B/a Total/a"),
-        ("item,title,cost\na,Dozer,$5\nTotal,Crew 7,$5\n", "D/Total D/a"),
-        ("item,cost\na,$5\ntotal-station,$9\n", "D/a D/total-station"),
-        ("item,loss,acres\n0,None,1\n1,None,1\n2,Total,5\n", "D/0 D/1 D/2"),
-        ("item,title,count\n1,Hose,40\n2,Pump,2\n3,Total,42\n", "D/1 D/2 D/3"),
-        ("board,item\nA,1\nTotal,1\nTotal,2\n", "A/1 Total/1 Total/2"),
+        ("board,item,count\nA,a,40\nB,a,2\nTotal,a,42\n", 4, "A/a B/a Total/a", "A/a B/a"),
+        ("item,title,cost\na,Dozer,$5\nTotal,Crew 7,$5\n", 3, "D/Total D/a", "D/a"),
+        ("item,cost\na,$5\ntotal-station,$9\n", 3, "D/a D/total-station", "D/a"),
+        ("item,loss,acres\n0,None,1\n1,None,1\n2,Total,5\n", 4, "D/0 D/1 D/2", "D/0 D/1"),
+        ("item,title,count\n1,Hose,40\n2,Pump,2\n3,Total,42\n", 4, "D/1 D/2 D/3", "D/1 D/2"),
+        ("board,item\nA,1\nTotal,1\nTotal,2\n", 3, "A/1 Total/1 Total/2", "A/1"),
+        (
+            "crew,item,acres\nT,a,1\nT Total,1,1\nU,b,2\nU,c,3\nTotal U,2,5\n",
+            3,
+            "D/1 D/2 D/a D/b D/c",
+            "D/a D/b D/c",
+        ),
     ];
-    assert_imports(&cases, "looks like a row of totals");
+    for (content, line, kept_ids, remaining_ids) in cases {
+        assert_refused(content, &[&format!("line {line}:"), "--totals skip", "--totals keep"]);
+        assert_eq!(import_ids(content, &["--totals", "keep"]).0, kept_ids);
+        assert_eq!(import_ids(content, &["--totals", "skip"]).0, remaining_ids);
+    }
+}
+
+#[test]
+fn a_row_of_tags_is_ignored_only_below_the_header() {
+    let cases = [
+        ("item,title,status\n#activity +code,,#status\na,x,y\n#b,#c,\n", "D/#b D/a"),
+        ("item,status\n,#status\na,open\n", "D/a"),
+    ];
+    assert_imports(&cases, "a row of column tags is ignored");
+    assert_imports(
+        &[("item,title\n'#a,#b\n", "D/#a"), ("item\n#a\n", "D/#a"), ("item,x\n#1,#2\n", "D/#1")],
+        "[]",
+    );
 }
 
 #[test]
@@ -247,17 +281,19 @@ fn a_preamble_is_ignored_with_a_warning() {
 }
 
 #[test]
-fn an_ambiguous_header_is_named_and_drops_no_row() {
+fn an_ambiguous_header_needs_an_option() {
     let cases = [
-        ("title,item\nItem,Board\n", "D/Board"),
-        ("title,item\nItem,a\nHose,b\n", "D/a D/b"),
-        ("name,item,type,unit\nHose,a,Item,Count\n", "D/a"),
+        ("title,item\nItem,a\nHose,b\n", "2", "D/a D/b", "D/Hose"),
+        ("Item,(All)\nCrew,(All)\n,\nTitle,Item\nHose,h1\n", "4", "D/Crew D/Hose D/Title", "D/h1"),
+        ("Sorted by,Item,Up\nItem,2026,2027\nhose,30,40\n", "2", "D/2026 D/30", "D/hose"),
     ];
-    assert_imports(&cases, "If the header is line 2");
-    let fleet = Fleet::new();
-    let device = fleet.start_tablet("tablet");
-    let file = device.write_file("file.csv", "title,item\nHose,a\n\nitem,title,count\nb,Pump,2\n");
-    assert_contains(&device.run_failing(&["import", file, "--board", "D"]), &["If the header is line 4"]);
+    for (content, line, first_ids, later_ids) in cases {
+        assert_refused(content, &["--header-line 1", &format!("--header-line {line}")]);
+        assert_eq!(import_ids(content, &["--header-line", "1"]).0, first_ids);
+        assert_eq!(import_ids(content, &["--header-line", line]).0, later_ids);
+    }
+    assert_refused("title,item\nHose,a\n\nitem,title,count\nb,Pump,2\n", &["line 1", "line 4"]);
+    assert_imports(&[("title,item\nKit,a\nItem,b\nKit,c\n", "D/a D/b D/c")], "If the header is line 3");
 }
 
 #[test]
@@ -267,6 +303,8 @@ fn unambiguous_files_give_no_warning() {
         ("sep=,\n\u{feff}\"board\",item\nA,a\n", "A/a"),
         ("sep=;\n;\ntitle;item\nx;a\ntitle;item\ny;b\n", "D/a D/b"),
         ("item,type\na,Item\n", "D/a"),
+        ("title,item\nItem,Board\n", "D/Board"),
+        ("name,item,type,unit\nHose,a,Item,Count\n", "D/a"),
         ("item,x,y:number\n'1E+17,'1e+17,1e+17\n", "D/1E+17"),
     ];
     assert_imports(&cases, "[]");

@@ -43,6 +43,8 @@ const FRAGMENTS: &[&str] = &[
     ":counter",
     "Title",
     "Total",
+    "#tag",
+    "2",
     "1.10",
     "31/01/2027",
     "a",

@@ -8,6 +8,7 @@ use ridgesync::text::compose_text;
 
 use super::formula::{escape_inner_formulas, has_inner_formula, starts_formula, unescape_inner_formulas};
 use super::number::is_number;
+use super::tags::is_tag;
 use super::total_labels::has_total_word;
 
 /// The content of a cell.
@@ -34,7 +35,7 @@ impl Cell<'_> {
 pub fn parse_cell(text: &str) -> Cell<'_> {
     if let Some(escaped) = text.trim_start().strip_prefix('\'') {
         let literal = match unescape_inner_formulas(escaped) {
-            Some(literal) => Some(literal).filter(|literal| needs_escape(literal) || has_total_word(literal)),
+            Some(literal) => Some(literal).filter(|literal| needs_escape(literal) || is_label(literal)),
             None => needs_leading_escape(escaped).then_some(escaped.into()),
         };
         if let Some(literal) = literal {
@@ -49,9 +50,13 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
     if needs_escape(text) { format_literal(text).into() } else { text.into() }
 }
 
-/// Like [`escape_text`], and keeps the item's row from being read as a row of totals.
-pub fn escape_item_id(id: &str) -> Cow<'_, str> {
-    if has_total_word(id) { format_literal(id).into() } else { escape_text(id) }
+/// Like [`escape_text`], and keeps the row of `text` from being read as a row of totals or tags.
+pub fn escape_label(text: &str) -> Cow<'_, str> {
+    if is_label(text) { format_literal(text).into() } else { escape_text(text) }
+}
+
+fn is_label(text: &str) -> bool {
+    has_total_word(text) || is_tag(text.trim_start_matches('\''))
 }
 
 /// Puts an apostrophe before `text` and before each formula in it.
@@ -79,7 +84,7 @@ pub fn normalize_text(text: &str) -> Cow<'_, str> {
 }
 
 fn needs_escape(text: &str) -> bool {
-    needs_leading_escape(text) || has_inner_formula(text) || text.starts_with('\'') && has_total_word(text)
+    needs_leading_escape(text) || has_inner_formula(text) || text.starts_with('\'') && is_label(text)
 }
 
 fn needs_leading_escape(text: &str) -> bool {
@@ -104,7 +109,7 @@ mod tests {
 
         #[test]
         fn escaped_text_reads_back_and_has_no_formula(text in "([-=+@'\",;|\t\r\n a1]|sum){0,7}") {
-            for escaped in [escape_text(&text), escape_item_id(&text)] {
+            for escaped in [escape_text(&text), escape_label(&text)] {
                 let cell = parse_cell(&escaped);
                 prop_assert_eq!(cell.text(), Some(&*text));
                 for part in escaped.split(CELL_BOUNDARIES) {

@@ -248,7 +248,7 @@ impl Column {
         if self.declared_type == ColumnType::Inferred && is_rounded_identifier(text) {
             bail!(
                 "{:?} may be a long id that a spreadsheet has rounded. Format the column as text and enter the \
-                 digits again, or add `:number` to the column's name",
+                 digits again, or add `:text` or `:number` to the column's name",
                 shorten_value(text)
             );
         }

@@ -7,13 +7,17 @@ mod decimal_marks;
 mod formula;
 mod header;
 mod number;
+mod options;
 mod read;
 mod records;
+mod table;
+mod tags;
 mod total_labels;
 mod totals;
 mod write;
 
 pub use number::convert_whole_float;
-pub use read::{CsvOptions, read_csv};
+pub use options::CsvOptions;
+pub use read::read_csv;
 pub use records::split_line;
 pub use write::write_csv;

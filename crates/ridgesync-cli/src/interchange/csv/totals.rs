@@ -15,15 +15,27 @@ use super::total_labels::{Label, classify_words};
 #[derive(Clone, Copy, PartialEq)]
 pub enum RowKind {
     Item,
-    /// It is imported with a warning.
+    /// Its id is a label, and it has no amount. It is imported with a warning.
+    LabeledItem,
+    /// The file is refused.
     Ambiguous,
     /// It is ignored with a warning.
     Total,
 }
 
+/// The value of `--totals`.
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum TotalsAction {
+    /// Ignore each row that can be a row of totals
+    Skip,
+    /// Import each row that has an item id
+    Keep,
+}
+
 /// Classifies the records of one file, in file order.
 #[derive(Default)]
 pub struct Totals {
+    action: Option<TotalsAction>,
     /// The rows so far, for each spelling of a board's name.
     boards: HashMap<String, Aggregate>,
     file: Aggregate,
@@ -39,14 +51,36 @@ struct Aggregate {
 }
 
 impl Totals {
-    /// Classifies `record`. Unless it is a row of totals, it is added to the aggregates.
-    pub fn observe_record(&mut self, record: &Record, columns: &[Column]) -> RowKind {
+    pub fn new(action: Option<TotalsAction>) -> Self {
+        Self { action, ..Self::default() }
+    }
+
+    /// Classifies `record`, which follows the item `previous`. Unless it is a row of totals, it is added to the aggregates.
+    pub fn observe_record(
+        &mut self,
+        record: &Record,
+        previous: Option<&Record>,
+        columns: &[Column],
+    ) -> RowKind {
         let cells =
             columns.iter().zip(&record.cells).map(|(column, cell)| (column.declared_type, cell.trim()));
         let cells = Vec::from_iter(cells.filter(|(_, cell)| !cell.is_empty()));
         let board = find_cell(&cells, ColumnType::Board).unwrap_or_default();
         let count = find_cell(&cells, ColumnType::Counter).and_then(parse_count);
-        let kind = self.classify_cells(&cells, board, count);
+        let item = find_cell(&cells, ColumnType::Item);
+        let mut kind = self.classify_cells(&cells, board, count);
+        if kind == RowKind::Item
+            && item.is_some_and(|item| item.parse::<i128>().is_ok())
+            && (self.is_label_in_board_column(board)
+                || previous.is_some_and(|previous| has_group_label(record, previous)))
+        {
+            kind = RowKind::Ambiguous;
+        }
+        match self.action {
+            Some(TotalsAction::Skip) if kind == RowKind::Ambiguous => kind = RowKind::Total,
+            Some(TotalsAction::Keep) if item.is_some() => kind = RowKind::Item,
+            _ => {}
+        }
         if kind == RowKind::Total {
             self.section = Aggregate::default();
             return kind;
@@ -83,6 +117,9 @@ impl Totals {
                 && list_values().all(|value| is_amount(&value) || !value.contains(char::is_alphanumeric))
         };
         let (is_total, is_ambiguous) = match parse_label(item) {
+            Some(Label::Whole) if cells.len() > 1 && !list_values().any(|value| is_amount(&value)) => {
+                return RowKind::LabeledItem;
+            }
             Some(Label::Whole) => (is_sum || has_only_amounts() || cells.len() == 1, true),
             Some(Label::Partial) => (is_sum, count.is_none() && has_only_amounts()),
             None => {
@@ -116,6 +153,19 @@ impl Totals {
         !self.boards.contains_key(board)
             && parse_label(board).is_some_and(|label| label == Label::Whole || names_previous_board())
     }
+}
+
+/// Whether a cell of `record` is a label such as `Crew 7 Total`, below the cell `Crew 7` of `previous`.
+fn has_group_label(record: &Record, previous: &Record) -> bool {
+    record.cells.iter().zip(&previous.cells).any(|(cell, group)| {
+        let (cell, group) = (cell.trim(), group.trim());
+        !group.is_empty()
+            && [cell.strip_prefix(group), cell.strip_suffix(group)]
+                .into_iter()
+                .flatten()
+                .any(|rest| classify_words(rest) == Some(Label::Whole))
+            && parse_label(cell).is_some()
+    })
 }
 
 fn find_cell<'a>(cells: &[(ColumnType, &'a str)], column_type: ColumnType) -> Option<&'a str> {

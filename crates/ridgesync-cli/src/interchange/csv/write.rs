@@ -6,12 +6,13 @@ use std::io::{self, Write};
 
 use ridgesync::core::items::Value;
 
-use super::cell::{escape_item_id, escape_text};
+use super::cell::{escape_label, escape_text};
 use super::date::is_respelled_date;
 use super::formula::CELL_BOUNDARIES;
 use super::header::{ColumnType, format_header};
 use super::number::{MAX_EXACT_DIGITS, format_number};
 use super::records::MAX_COLUMN_COUNT;
+use super::total_labels::{Label, classify_words};
 use crate::interchange::Row;
 
 /// Writes a header and the rows of `boards`, which is iterated twice.
@@ -80,16 +81,23 @@ impl Layout {
     }
 
     fn write_row(&self, row: &Row, output: &mut impl Write) -> io::Result<()> {
-        let format_text = |text: &Option<String>| text.as_deref().map(format_text).unwrap_or_default();
-        write!(output, "{}", format_text(&row.board))?;
+        write!(output, "{}", quote_cell(&row.board.as_deref().map(escape_label).unwrap_or_default()))?;
         if self.has_board_ids {
-            write!(output, ",{}", format_text(&row.board_id))?;
+            write!(output, ",{}", row.board_id.as_deref().map(format_text).unwrap_or_default())?;
         }
-        write!(output, ",{}", quote_cell(&row.item.as_deref().map(escape_item_id).unwrap_or_default()))?;
+        write!(output, ",{}", quote_cell(&row.item.as_deref().map(escape_label).unwrap_or_default()))?;
+        let has_numeric_id = row.item.as_ref().is_some_and(|id| id.parse::<i128>().is_ok());
+        let is_total_label =
+            |text: &str| classify_words(text).is_some_and(|label| has_numeric_id || label == Label::Whole);
         for (name, types) in &self.fields {
             for &column_type in types.keys() {
                 let value = row.fields.get(name).filter(|value| get_column_type(value) == column_type);
-                write!(output, ",{}", value.map(format_value).unwrap_or_default())?;
+                match value {
+                    Some(Value::Text(text)) if is_total_label(text) => {
+                        write!(output, ",{}", quote_cell(&escape_label(text)))?
+                    }
+                    _ => write!(output, ",{}", value.map(format_value).unwrap_or_default())?,
+                }
             }
         }
         for name in &self.counters {
