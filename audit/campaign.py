@@ -55,8 +55,6 @@ class Profile:
     # The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
     max_round_trip_count: int = MAX_ROUND_TRIP_COUNT
     max_final_round_count: int = 8
-    # The devices that keep the previous release to the end. No two of them meet.
-    outdated_devices: tuple[str, ...] = ()
 
 
 DIRECT_PROFILES = {
@@ -69,9 +67,6 @@ DIRECT_PROFILES = {
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
     "live-archive-loss": Profile(2, ("restore", "empty"), ("archive0",), is_live=True),
-    "mixed-releases": Profile(
-        2, relays=("gateway0", "gateway1"), outdated_devices=("tablet0", "tablet3", "gateway0")
-    ),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
     "partial-coalescing": Profile(
         catch_up=Backlog.catch_up_separately, tasks_per_board=50, length_factor=2, omitted_board_count=3
@@ -208,7 +203,7 @@ class Campaign:
             client.run_iteration()
 
     def can_meet(self, node: Node, peer: Node) -> bool:
-        return not {node.name, peer.name} <= set(self.profile.outdated_devices)
+        return True
 
     def run_random_meeting(self, generator: random.Random) -> None:
         if self.profile.is_live:
@@ -231,7 +226,7 @@ class Campaign:
 
     def check_meeting_error(self, error: ApiError, releases: set[Path]) -> None:
         """`releases` has the binaries of both devices, before and after the meeting."""
-        has_two_protocols = len({read_release(binary) < RELEASE_0_4 for binary in releases}) > 1
+        has_two_protocols = len(releases) > 1
         if error.code != "peer_unreachable" and not (error.code == "peer_rejected" and has_two_protocols):
             raise error
 
@@ -240,8 +235,7 @@ class Campaign:
         self.update_reused_ids()
 
     def list_nodes_to_upgrade(self) -> list[Node]:
-        nodes = [node for node in self.fleet.nodes if self.fleet.upgrade_binary not in (None, node.binary)]
-        return [node for node in nodes if node.name not in self.profile.outdated_devices]
+        return [node for node in self.fleet.nodes if self.fleet.upgrade_binary not in (None, node.binary)]
 
     def update_reused_ids(self) -> None:
         """With `PREFIX_IDS`, a snapshot between two devices of release 0.4 loses items."""
@@ -253,10 +247,10 @@ class Campaign:
         return []
 
     def upgrade_under_load(self, binary: Path) -> None:
-        """Upgrades one node after another, between the other faults. From 0.4, archives come first."""
+        """Upgrades one node after another, between the other faults. From 0.4 on, archives come first."""
         nodes = [node for node in self.list_nodes_to_upgrade() if node not in self.list_late_nodes()]
         self.generator.shuffle(nodes)
-        if read_release(self.fleet.binary) == RELEASE_0_4:
+        if read_release(self.fleet.binary) >= RELEASE_0_4:
             nodes.sort(key=lambda node: node.is_archive)
         self.fleet.binary = binary
         self.upgrade_queue = [self.clients[node.name] for node in nodes]

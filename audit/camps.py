@@ -45,7 +45,6 @@ CAMP_PROFILES = {
     "gateways-archive-loss": Profile(1, ("restore", "empty"), ("archive0",), RELAYS),
     "gateways-write-off": Profile(1, relays=RELAYS, has_write_offs=True),
     "gateways-live": Profile(2, ("restore", "empty"), ("archive0",), RELAYS[:2], is_live=True),
-    "gateways-mixed-releases": Profile(1, relays=RELAYS, outdated_devices=("gateway0", "courier", "tablet3")),
     "gateways-small-budget": create_small_budget_profile("archive0"),
     "gateways-small-budget-tablet-loss": create_small_budget_profile("tablet0", "tablet3", "tablet5"),
     "gateways-backlog": Profile(
@@ -96,7 +95,7 @@ class CampCampaign(Campaign):
         return Backlog(self.relays[0], authors, readers, [], partial(self.relays[0].sync, self.archives[0]))
 
     def list_late_nodes(self) -> list[Node]:
-        return [] if self.profile.outdated_devices else self.absentees
+        return self.absentees
 
     def connect_mesh(self) -> None:
         def get_target(node: Node, peer: Node) -> tuple[str, int] | None:

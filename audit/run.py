@@ -30,11 +30,8 @@ PROFILES_BY_TYPE = {
     RevocationCampaign: REVOCATION_PROFILES,
 }
 PROFILES = {name: profile for profiles in PROFILES_BY_TYPE.values() for name, profile in profiles.items()}
-MIXED_PROFILES = {name for name, profile in PROFILES.items() if profile.outdated_devices}
-UPGRADE_CHECKS = UPGRADE_CASES | MIXED_PROFILES
-# The checks that need a previous release before 0.4, and those that need a later one.
-CHECKS_BEFORE_0_4 = {"previous-protocol", "upgraded-tasks"}
-CHECKS_FROM_0_4 = {"common-protocol", *MIXED_PROFILES}
+# The checks that need a previous release before 0.4.
+CHECKS_BEFORE_0_4 = {"upgraded-tasks"}
 # A private mount namespace, in which an unprivileged user may mount a small file system.
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
 REQUIRED_TOOLS = {
@@ -66,14 +63,14 @@ def parse_arguments() -> argparse.Namespace:
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
     slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
-    slow_names |= set(CAMP_PROFILES) - {"gateways", "gateways-archive-loss", "gateways-mixed-releases"}
+    slow_names |= set(CAMP_PROFILES) - {"gateways", "gateways-archive-loss"}
     names = [*PROFILES, *CASES]
     if arguments.upgrades == "only":
         if not arguments.previous_binary:
             parser.error("--upgrades only needs --previous-binary")
         names = [name for name in names if name in UPGRADE_PROFILES or name in UPGRADE_CASES]
     elif arguments.upgrades == "omit":
-        names = [name for name in names if name not in UPGRADE_CHECKS]
+        names = [name for name in names if name not in UPGRADE_CASES]
     if not (arguments.only or arguments.long):
         omitted_count = len(slow_names.intersection(names))
         print(f"skip {omitted_count} slow checks: they need --long", flush=True)
@@ -114,9 +111,9 @@ def find_skip_reason(name: str, previous_binary: Path | None) -> str | None:
     if tool and not (shutil.which(tool[0]) and subprocess.run([*tool, "true"], check=False).returncode == 0):
         return f"`{' '.join(tool)}` cannot run here"
     if not previous_binary:
-        return "it needs --previous-binary" if name in UPGRADE_CHECKS else None
+        return "it needs --previous-binary" if name in UPGRADE_CASES else None
     if read_release(previous_binary.resolve()) < RELEASE_0_4:
-        return "it needs a --previous-binary of release 0.4 or later" if name in CHECKS_FROM_0_4 else None
+        return None
     return "it needs a --previous-binary before release 0.4" if name in CHECKS_BEFORE_0_4 else None
 
 

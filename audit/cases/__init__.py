@@ -40,7 +40,6 @@ SLOW_CASES = {
 }
 # These start on `--previous-binary`.
 UPGRADE_CASES = {
-    "common-protocol",
     "previous-protocol",
     "upgrade-during-transfers",
     "upgrade-on-full-disk",

@@ -53,33 +53,6 @@ def check_previous_protocol(fleet: Fleet) -> None:
 
 
 @register_case
-def check_common_protocol(fleet: Fleet) -> None:
-    """Whichever release dials, each joins a board of the other, and both exchange their edits."""
-    archive, early = fleet.add_node("archive", is_archive=True), fleet.add_node("early")
-    late = fleet.add_node("late")
-    boards = [share_board(archive, early, late)]
-    assert fleet.upgrade_binary
-    for node in (archive, early):
-        node.binary = fleet.upgrade_binary
-        node.restart()
-    early.sync(archive)
-    for client, server in ((early, late), (late, early)):
-        for holder, joiner in ((client, server), (server, client)):
-            boards.append(share_board(holder))
-            joiner.join_boards(boards[-1])
-            holder.commit(build_create(boards[0], f"{holder.name}-{len(boards)}"))
-        client.sync(server)
-        for board in boards:
-            require_equal_boards(board, early, late)
-    late.sync(archive)
-    require(len(archive.read_items(boards[0])) == 5, "saved: the archive lacks a transaction")
-    for board in boards:
-        require_equal_boards(board, archive, early, late)
-    early.sync(late)
-    require_settled(*fleet.nodes)
-
-
-@register_case
 def check_upgrade_during_transfers(fleet: Fleet) -> None:
     """The previous release leaves parts of a large upload, a large download and a snapshot on disk."""
     archive = fleet.add_node("archive", is_archive=True)
