@@ -1,4 +1,4 @@
-"""Expected: `"join"` finds a renamed board at a peer of release 0.4.0 or at a tablet, and a name that became
+"""Expected: `"join"` finds a board that 0.4.0 has renamed, at an archive or at a tablet, and a name that became
 ambiguous joins nothing (A19, A23).
 0.4.0: the tablet resolves names only in its own outdated directory.
 """
@@ -6,19 +6,19 @@ ambiguous joins nothing (A19, A23).
 from support.case import check_condition
 from support.cli import run_cli
 from support.fleet import Fleet
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4
 
 for is_archive in (True, False):
     use_release_0_4()
     fleet = Fleet()
     peer = fleet.add_node("peer", is_archive=is_archive)
-    use_binary_under_test()
     tablet = fleet.add_node("tablet")
     renamed, replaced = peer.create_board("Spot fire"), peer.create_board("Day shift")
     tablet.sync_with(peer)
     for board, name in ((renamed, "Division C"), (replaced, "Yesterday")):
         peer.send_request("PATCH", f"/v1/boards/{board}", {"name": name})
         peer.create_board("Day shift")
+    upgrade_nodes(*fleet.nodes)
     statuses = [
         run_cli(tablet, "sync", f"127.0.0.1:{peer.listen_port}", "--no-relay", "--join", name).returncode
         for name in ("Day shift", "Division C")

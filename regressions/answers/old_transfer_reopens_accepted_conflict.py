@@ -1,5 +1,5 @@
-"""Expected: an accepted overdraw is closed on each device that the acceptance reaches (I27, I23). Without the fix: an
-upgraded tablet that catches up by a state transfer from an archive of 0.4.0 lists it, also after the archive's upgrade.
+"""Expected: an accepted overdraw is closed on each device that the acceptance reaches (I27, I23). Without the fix: a
+tablet of 0.5.0 that catches up by a state transfer from an archive of 0.4.0 lists it, also after the archive's upgrade.
 That transfer gives each addition its latest stamp, which is above the accepted one.
 """
 
@@ -9,7 +9,7 @@ from support.clocks import set_clocks
 from support.fleet import Fleet
 from support.meetings import complete_join, complete_meeting, sync_through
 from support.operations import build_add, build_draw, build_supply
-from support.upgrades import upgrade_nodes, use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 use_release_0_4()
 fleet = Fleet()
@@ -17,7 +17,7 @@ archive, editor = fleet.add_node("archive", is_archive=True), fleet.add_node("ed
 board = editor.create_board()
 editor.commit_operations(build_supply(board, count=1), build_supply(board, "fuel", 10_000))
 complete_meeting(editor, archive)
-use_binary_under_test()
+use_release_0_5()
 tablet = fleet.add_node("tablet", *["--no-coalescing"] * IS_CONTROL)
 complete_join(tablet, archive, board)
 
@@ -27,7 +27,7 @@ set_clocks(fleet, 60)
 commit_each(editor, [build_add(board, "fuel", -1)] * 4_200)
 sync_through(archive, editor)
 complete_meeting(tablet, archive, metered=True)
-upgrade_nodes(archive, editor)
+upgrade_nodes(*fleet.nodes)
 sync_through(archive, editor, tablet)
 conflicts = {node.name: node.list_conflicts() for node in (archive, editor, tablet)}
 fleet.close()

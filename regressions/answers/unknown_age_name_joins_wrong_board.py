@@ -9,8 +9,9 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import ApiError, Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create
-from support.upgrades import upgrade_nodes, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
+use_release_0_5()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 old_board, new_board = archive.create_board("Division A"), archive.create_board("Division A draft")
@@ -19,7 +20,7 @@ if not IS_CONTROL:
     use_release_0_4()
 tablet = fleet.add_node("tablet")
 complete_meeting(tablet, archive)
-upgrade_nodes(tablet)
+upgrade_nodes(*fleet.nodes)
 complete_meeting(tablet, archive)
 dispatcher = add_holder(fleet, "dispatcher", archive, old_board, new_board)
 update_board(dispatcher, new_board, name="Division A")

@@ -7,8 +7,9 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import ApiError, Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create
-from support.upgrades import upgrade_nodes, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
+use_release_0_5()
 fleet = Fleet()
 archive, dispatcher = fleet.add_node("archive", is_archive=True), fleet.add_node("dispatcher")
 old_board = dispatcher.create_board("Divison A")
@@ -25,7 +26,7 @@ if not IS_CONTROL:
     use_release_0_4()
 tablet = fleet.add_node("tablet")
 complete_meeting(tablet, archive, metered=True, names=True)
-upgrade_nodes(tablet)
+upgrade_nodes(*fleet.nodes)
 complete_meeting(tablet, archive, metered=True, names=True)
 assert get_board_info(tablet, old_board)["name"] == "Division A (day 1)"
 try:

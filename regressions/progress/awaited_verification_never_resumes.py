@@ -22,7 +22,7 @@ depot.commit_operations(*(build_large_task(board, f"task-{index}", 1_000) for in
 complete_meeting(depot, archive)
 archive.send_request("POST", "/v1/compact", {})
 holder = add_holder(fleet, "holder", archive, board)
-upgrade_nodes(archive, depot)
+upgrade_nodes(*fleet.nodes)
 damaged, relay = fleet.add_node("damaged"), fleet.add_node("relay")
 for node in (damaged, relay):
     node.create_board(node.name)

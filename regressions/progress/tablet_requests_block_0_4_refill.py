@@ -1,6 +1,6 @@
-"""Expected: an archive that loses its disk refills through a relay, also one of release 0.4.0 (G12, R26). An earlier
-fix: restored tablets now publish refill requests. A relay of 0.4.0 keeps 16 requests for good, even closed ones, and
-then refuses the archive's.
+"""Expected: an archive that loses its disk refills through an upgraded relay of 0.4.0, which has also carried the
+requests of 16 restored tablets (G12, R26).
+0.4.0: a relay keeps 16 requests for good, even closed ones, and then refuses the archive's.
 """
 
 from support.api import find_active_count
@@ -8,14 +8,14 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import complete_meeting
 from support.operations import build_draw, build_supply
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4
 
 fleet = Fleet()
 archive, author = fleet.add_node("archive", is_archive=True), fleet.add_node("author")
 use_release_0_4()
 courier = fleet.add_node("courier")
-use_binary_under_test()
 courier.create_board("courier")
+upgrade_nodes(courier)
 for index in range(15 if IS_CONTROL else 16):
     tablet = fleet.add_node(f"tablet-{index}")
     own_board = tablet.create_board(tablet.name)

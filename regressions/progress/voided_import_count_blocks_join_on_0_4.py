@@ -1,4 +1,4 @@
-"""Expected: a tablet of 0.4.0 joins a board at an upgraded archive or tablet (B2, B11, R26, R27).
+"""Expected: a tablet joins a board with an import of 0.5.0 at an upgraded archive or tablet (B2, B11, R26, R27).
 An undone fix: if a count is negative only without an import's initial value, the two releases encode its slot with
 different flags. Each snapshot of the board then fails its checksum, and every meeting of the joiner ends incomplete.
 """
@@ -9,8 +9,9 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_draw, build_supply
-from support.upgrades import use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_5
 
+use_release_0_5()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 board = archive.create_board("Cache")
@@ -23,7 +24,7 @@ archive.send_request(
 archive.commit_operations(build_draw(board, 3))
 sync_through(archive, crew)
 
-use_release_0_4()
+upgrade_nodes(*fleet.nodes)
 joiner = fleet.add_node("joiner", "--clock-offset-s", "3600")
 joiner.change_replica_set(join=[board])
 errors = [joiner.sync_with(peer).get("error") for peer in (archive, crew) * 3]

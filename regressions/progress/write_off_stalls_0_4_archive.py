@@ -1,5 +1,5 @@
-"""Expected: after a write-off, an archive of release 0.4.0 keeps accepting meetings beside an upgraded one (O8, O10).
-Once: the upgraded archive restores a value under a key that is then written off. The archive of 0.4.0 repairs that task
+"""Expected: after a write-off on an archive of 0.5.0, an upgraded archive of 0.4.0 accepts meetings (O8, O10).
+Once: the first archive restores a value under a key that is then written off. The archive of 0.4.0 repairs that task
 without end, and no meeting with it returns. Two archives of 0.4.0 do not stall.
 """
 
@@ -7,10 +7,11 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 REQUEST_TIMEOUT_S = 10
 
+use_release_0_5()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
@@ -19,7 +20,7 @@ witness = add_holder(fleet, "witness", archive, other)
 editor, crew, mover = (add_holder(fleet, name, archive, first, second) for name in ("editor", "crew", "mover"))
 use_release_0_4()
 old_archive = fleet.add_node("old-archive", is_archive=True)
-use_binary_under_test()
+use_release_0_5()
 old_archive.sync_with(archive)
 backup = archive.create_backup()
 
@@ -51,6 +52,7 @@ crew.commit_operations(build_move(second, "task", first))
 meet_archive(crew, mover, editor)
 if not IS_CONTROL:
     restore_and_write_off()
+upgrade_nodes(*fleet.nodes)
 old_archive.sync_with(archive)
 meet_archive(*[editor, mover, crew] * 3, listener=old_archive)
 fleet.close()

@@ -1,5 +1,5 @@
-"""Expected: after a write-off on an upgraded archive, tablets of release 0.4.0 keep accepting meetings (O8, O10). Once:
-the upgraded archive restores a value under a key that is then written off. A tablet of 0.4.0 that gets the reissues
+"""Expected: after a write-off on an archive of 0.5.0, upgraded tablets of 0.4.0 accept meetings (O8, O10). Once:
+the archive restores a value under a key that is then written off. A tablet of 0.4.0 that gets the reissues
 from a crew mate stalls, and their meeting never returns. With an archive of 0.4.0 it does not stall.
 """
 
@@ -7,10 +7,11 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 REQUEST_TIMEOUT_S = 10
 
+use_release_0_5()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
@@ -19,7 +20,7 @@ witness = add_holder(fleet, "witness", archive, other)
 use_release_0_4()
 editor, crew, mover = (add_holder(fleet, name, archive, first, second) for name in ("editor", "crew", "mover"))
 courier = add_holder(fleet, "courier", archive, first, second)
-use_binary_under_test()
+use_release_0_5()
 backup = archive.create_backup()
 
 
@@ -50,6 +51,7 @@ crew.commit_operations(build_move(second, "task", first))
 run_meetings(crew, mover, editor)
 if not IS_CONTROL:
     restore_and_write_off()
+upgrade_nodes(*fleet.nodes)
 courier.sync_with(archive)
 run_meetings(editor, mover, crew, listener=courier)
 run_meetings(editor, crew, editor, listener=mover)

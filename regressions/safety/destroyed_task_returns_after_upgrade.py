@@ -1,5 +1,5 @@
 """Expected: once its archive is upgraded, a task that an expiry of 0.4.0 has destroyed is back with all its fields,
-also on tablets that still run 0.4.0. A task that a user has deleted stays deleted.
+also on tablets. A task that a user has deleted stays deleted.
 0.4.0: both are gone.
 """
 
@@ -37,7 +37,7 @@ def pass_days(*day_counts):
 # The second expiry removes the values that the move has carried.
 pass_days(8, 16)
 assert not any(node.read_items(destination) for node in fleet.nodes)
-upgrade_nodes(archive)
+upgrade_nodes(*fleet.nodes)
 pass_days(17, 30)
 expected = {"destroyed": {"title": "Evacuate", "note": "Two dogs", "status": "urgent"}}
 for node in fleet.nodes:

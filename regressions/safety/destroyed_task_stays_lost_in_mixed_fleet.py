@@ -1,19 +1,16 @@
 """Expected: once its archive is upgraded, a task that an expiry of 0.4.0 has destroyed is back, also if a tablet was
-upgraded before the archive (B1, G5, I8).
+upgraded to 0.5.0 before the archive (B1, G5, I8).
 An earlier fix: it stays deleted on every device.
 """
 
-import os
-
-import support.fleet
 from support.case import IS_CONTROL, check_condition
 from support.clocks import DAY_S, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_delete, build_move
-from support.upgrades import upgrade_nodes
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
-support.fleet.BINARY = os.environ["REGRESSION_0_4_BINARY"]
+use_release_0_4()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 source, destination = archive.create_board("source"), archive.create_board("destination")
@@ -21,7 +18,7 @@ archive.commit_operations(build_create(source, "task", {"title": "Evacuate"}))
 deleter, mover = (add_holder(fleet, name, archive, source, destination) for name in ("deleter", "mover"))
 courier = add_holder(fleet, "courier", archive, source)
 if not IS_CONTROL:
-    upgrade_nodes(mover)
+    upgrade_nodes(mover, use_release=use_release_0_5)
 deleter.commit_operations(build_delete(source, "task"))
 sync_through(archive, deleter)
 set_persistent_clocks(fleet, 600)

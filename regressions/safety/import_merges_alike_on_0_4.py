@@ -1,4 +1,4 @@
-"""Expected: a device of 0.4.0 also keeps its edits against an import that has not seen them, and can edit and move the
+"""Expected: a device keeps its edits from 0.4.0 against an import that has not seen them, and can edit and move the
 imported items. Their changes have the true time (C16, G9).
 0.4.0: the import overwrites the edit.
 """
@@ -11,7 +11,7 @@ from support.clocks import set_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_move, build_set
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4
 
 ROW_COUNT = 3000
 use_release_0_4()
@@ -19,9 +19,9 @@ fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 boards = north, south = archive.create_board("North"), archive.create_board("South")
 author = add_holder(fleet, "author", archive, *boards)
-use_binary_under_test()
 importer = add_holder(fleet, "importer", archive, *boards)
 author.commit_operations(build_create(north, "t0", {"status": "done"}))
+upgrade_nodes(*fleet.nodes)
 set_clocks(fleet, 60)
 rows = "".join(f"North,t{index},open\n" for index in range(ROW_COUNT))
 assert run_cli(importer, "import", "-", stdin="board,item,status\n" + rows).returncode == 0

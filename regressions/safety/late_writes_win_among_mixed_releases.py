@@ -1,5 +1,5 @@
-"""Expected: in a fleet with tablets and an archive of each of two releases, the latest move, delete and value of every
-task win on every device, however late they arrive and whichever archive has expired what.
+"""Expected: in a fleet of 0.4.0 and 0.5.0 that is then upgraded, the latest move, delete and value of every task win on
+every device, however late they arrive and whichever archive has expired what.
 0.4.0: expiries destroy tasks and values.
 """
 
@@ -7,11 +7,11 @@ import os
 import random
 
 from support.case import check_condition
-from support.clocks import DAY_S, set_clocks
+from support.clocks import DAY_S, set_clocks, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_delete, build_move, build_set
-from support.upgrades import upgrade_nodes, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 generator = random.Random(int(os.environ.get("REGRESSION_SEED", "1")))
 use_release_0_4()
@@ -24,7 +24,7 @@ archives[0].commit_operations(*[build_create(locations[task], task, fields[task]
 replica_sets = [generator.sample(boards, generator.choice([2, 3, 4])) for _ in range(6)]
 tablets = [add_holder(fleet, f"tablet-{index}", archives[0], *own) for index, own in enumerate(replica_sets)]
 upgraded = [generator.choice(archives), *tablets[:3]]
-upgrade_nodes(*upgraded)
+upgrade_nodes(*upgraded, use_release=use_release_0_5)
 
 
 def commit_random_operations(tablet, own_boards):
@@ -49,7 +49,10 @@ def commit_random_operations(tablet, own_boards):
         tablet.commit_operations(*operations)
 
 
-for step in range(1, 31):
+for step in range(1, 41):
+    if step == 31:
+        set_persistent_clocks(fleet, 30 * 4 * DAY_S)
+        upgrade_nodes(*fleet.nodes)
     set_clocks(fleet, step * 4 * DAY_S)
     commit_random_operations(*generator.choice(list(zip(tablets, replica_sets, strict=True))))
     generator.choice(archives).send_request("POST", "/v1/compact")

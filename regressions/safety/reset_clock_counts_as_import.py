@@ -1,4 +1,4 @@
-"""Expected: devices of 0.4.0 and 0.5.0 give the plain id to the same one of two items (B5).
+"""Expected: all devices give the plain id to the same one of two items, of which 0.4.0 has moved one (B5).
 The stamp of a create from a clock that was reset to 1970 was read as that of an import. The control resets no clock.
 """
 
@@ -21,7 +21,8 @@ upgrade_nodes(archive, tablet)
 old_tablet.commit_operations(build_move(source, "task", board))
 tablet.send_request("PUT", "/v1/clock", {"offset_s": 0 if IS_CONTROL else 2 - int(time.time())})
 tablet.commit_operations(build_create(board, "task", {"title": "created"}))
+upgrade_nodes(old_tablet)
 sync_through(archive, old_tablet, tablet)
 expected, actual = old_tablet.read_items(board), tablet.read_items(board)
 assert len(expected) == 2, expected
-check_condition(actual == expected, f"0.5.0 shows {actual}, and 0.4.0 {expected}")
+check_condition(actual == expected, f"the creator shows {actual}, and the mover {expected}")

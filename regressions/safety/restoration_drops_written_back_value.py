@@ -9,12 +9,12 @@ from support.clocks import DAY_S, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_delete, build_move, build_set
-from support.upgrades import upgrade_nodes, use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
-fleet = Fleet()
 use_release_0_4()
+fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
-use_binary_under_test()
+use_release_0_5()
 boards = first, second, third = [archive.create_board(name) for name in ("first", "second", "third")]
 archive.commit_operations(build_create(first, "task"))
 tablet, mate, late = (add_holder(fleet, name, archive, *boards) for name in ("tablet", "mate", "late"))
@@ -43,7 +43,7 @@ late.commit_operations(build_move(first, "task", third))
 set_persistent_clocks(fleet, 9 * DAY_S)
 archive.send_request("POST", "/v1/compact")
 sync_through(archive, tablet, mate)
-upgrade_nodes(archive)
+upgrade_nodes(*fleet.nodes)
 sync_through(archive, late, tablet, mate)
 items = archive.read_items(third)
 check_condition(items == expected, f"the archive shows {items}, expected {expected}")

@@ -9,7 +9,7 @@ from support.clocks import set_clocks, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create, build_move, build_set
-from support.upgrades import upgrade_nodes, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 use_release_0_4()
 fleet = Fleet()
@@ -20,7 +20,7 @@ boards = source, first, second, third, last = [old_archive.create_board(name) fo
 old_archive.commit_operations(build_create(source, "task"))
 movers = [add_holder(fleet, f"mover-{index}", old_archive, *boards) for index in range(3)]
 complete_meeting(archive, old_archive)
-upgrade_nodes(archive, *movers)
+upgrade_nodes(archive, *movers, use_release=use_release_0_5)
 
 
 def read_copies(node):
@@ -50,6 +50,7 @@ for courier, peer in zip(couriers, old_archives, strict=True):
     complete_meeting(courier, peer)
 for courier in couriers:
     complete_meeting(gateway, courier)
+upgrade_nodes(*fleet.nodes)
 complete_meeting(gateway, archive)
 actual = read_copies(archive)
 

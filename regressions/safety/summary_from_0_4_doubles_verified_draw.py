@@ -1,4 +1,4 @@
-"""Expected: in a mixed fleet, tablets that have never run 0.4.0 count each addition once, at the latest after meeting
+"""Expected: after their upgrade, tablets of 0.5.0 count each addition once, at the latest after meeting
 an archive (B4, B5, B11, I7). Without the fix: a tablet takes the heads of a catch-up from a tablet of 0.4.0 that has
 lost a dependency, and loses it too. Its board stays verified, so a newcomer that joins from it counts a draw twice for
 good.
@@ -9,12 +9,12 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import sync_own_boards, sync_through
 from support.operations import build_create, build_draw, build_supply
-from support.upgrades import upgrade_nodes, use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
 use_release_0_4()
 fleet = Fleet()
 old_mate, old_joiner = fleet.add_node("old-mate"), fleet.add_node("old-joiner")
-use_binary_under_test()
+use_release_0_5()
 archive = fleet.add_node("archive", is_archive=True)
 names = ("holder", "depot", "dispatcher", "leader", "tablet", "newcomer")
 holder, depot, dispatcher, leader, tablet, newcomer = map(fleet.add_node, names)
@@ -47,12 +47,11 @@ for node in (old_joiner, old_mate):
 for peer in (old_mate, depot):
     sync_own_boards(old_joiner, peer)
 if IS_CONTROL:
-    upgrade_nodes(old_joiner)
+    upgrade_nodes(old_joiner, use_release=use_release_0_5)
 sync_own_boards(tablet, old_joiner)
 assert read_count(tablet, supplies) == 9_400
 
-# No device runs 0.4.0 from here on.
-upgrade_nodes(old_mate, old_joiner)
+upgrade_nodes(*fleet.nodes)
 commit_each(dispatcher, [build_draw(supplies, 1)] * 4_200)
 for node, peer in [(dispatcher, archive), (leader, archive), (tablet, leader)]:
     sync_own_boards(node, peer)

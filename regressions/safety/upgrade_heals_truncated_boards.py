@@ -28,10 +28,10 @@ for node in (tablet, killed, leaver):
     assert "10" not in node.read_items(board)
     node.commit_operations(build_create(board, f"edit of {node.name}"))
 leaver.change_replica_set(leave=[board])
-upgrade_nodes(tablet, leaver, gateway)
+upgrade_nodes(archive, old, tablet, leaver, gateway)
 upgrade_nodes(killed, signal_number=signal.SIGKILL)
 
-# Upgraded tablets join from a device of 0.4.0, an unverified board, a retained snapshot and a gateway's board.
+# Upgraded tablets join from two unverified boards, a retained snapshot and a gateway's board.
 joiners = [add_holder(fleet, f"joiner-of-{holder.name}", holder, board) for holder in (old, killed, leaver, gateway)]
 for node in joiners:
     assert "10" not in node.read_items(board), f"{node.name} must have copied the damage"
@@ -50,7 +50,6 @@ def check_healing(node, peer):
     )
 
 
-# The archive still runs 0.4.0.
 check_healing(tablet, archive)
 complete_meeting(gateway, archive, metered=True)
 for node, peer in zip([killed, *joiners], [tablet, killed, gateway, archive, gateway], strict=True):

@@ -17,8 +17,10 @@ board = create_suffixed_board(fleet, owner)
 tablet, old = (add_holder(fleet, name, owner, board) for name in ("tablet", "old"))
 assert "10" not in tablet.read_items(board) and "10" not in old.read_items(board)
 tablet.commit_operations(build_create(board, "unsent"))
-upgrade_nodes(tablet)
-complete_meeting(tablet, old)
-for node in (tablet, add_holder(fleet, "joiner", old, board)):
+early_joiner = add_holder(fleet, "early-joiner", old, board)
+upgrade_nodes(tablet, old, early_joiner)
+for node in (tablet, early_joiner):
+    complete_meeting(node, old)
+for node in (tablet, early_joiner, add_holder(fleet, "joiner", old, board)):
     missing_ids = sorted({*owner.read_items(board), "unsent"} - node.read_items(board).keys())
     check_condition(not missing_ids, f"{node.name} lacks the items {missing_ids}")

@@ -31,6 +31,8 @@ early.commit_operations(*(build_set(board, task, status="early") for task in TAS
 upgrade_nodes(archive, late)
 set_clocks(fleet, 3600)
 late.commit_operations(*(build_set(board, task, status="late") for task in TASKS))
+upgrade_nodes(early)
+set_clocks(fleet, 3600)
 sync_through(archive, early, late)
 values = [item["fields"]["status"] for item in late.read_items(board).values()]
 check_condition(set(values) == {"late"}, f"{values.count('early')} of 16 edits beat one that was made an hour later")

@@ -1,4 +1,4 @@
-"""Expected: a delete that follows a retried move also beats its write-back, from this release or from 0.4.0 (G7, I10).
+"""Expected: a delete that follows a retried move also beats its write-back, if 0.4.0 or 0.5.0 wrote it (G7, I10).
 Once: the delete has the stamp of the write-back and loses the tie, so the task returns for good.
 """
 
@@ -7,8 +7,9 @@ from support.clocks import DAY_S
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_delete, build_move, build_set
 from support.restored_tablet import RestoredTablet
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
+use_release_0_5()
 scenario = RestoredTablet()
 fleet, archive, tablet, mate = scenario.fleet, scenario.archive, scenario.tablet, scenario.mate
 first, second, third = scenario.boards
@@ -19,7 +20,7 @@ scenario.read_outcome()
 deleters = {"task": add_holder(fleet, "new", archive, *scenario.boards)}
 use_release_0_4()
 deleters["other"] = add_holder(fleet, "old", archive, *scenario.boards)
-use_binary_under_test()
+use_release_0_5()
 request, edit = (
     [build_move(source, item, to) for item in deleters] for source, to in [(first, second), (second, third)]
 )
@@ -29,6 +30,7 @@ for item, deleter in deleters.items():
     # After a future stamp, a clock that is behind gives the delete the successor of the retry's stamp.
     deleter.send_request("PUT", "/v1/clock", {"offset_s": 0})
     deleter.commit_operations(build_delete(third if IS_CONTROL else second, item))
+upgrade_nodes(*fleet.nodes)
 sync_through(archive, mate, tablet)
 assert len(archive.read_items(third)) == 2
 sync_through(archive, *deleters.values(), mate, tablet, round_count=3)

@@ -8,8 +8,9 @@ from support.clocks import DAY_S, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_set
-from support.upgrades import use_binary_under_test, use_release_0_4
+from support.upgrades import upgrade_nodes, use_release_0_4, use_release_0_5
 
+use_release_0_5()
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 board = archive.create_board()
@@ -18,7 +19,7 @@ tablet, mate = (add_holder(fleet, name, archive, board) for name in ("tablet", "
 if not IS_CONTROL:
     use_release_0_4()
 editor = add_holder(fleet, "editor", archive, board)
-use_binary_under_test()
+use_release_0_5()
 
 backup = tablet.create_backup()
 tablet.commit_operations(build_set(board, "task", status="open"), request_id="open")
@@ -36,6 +37,7 @@ assert editor.read_items(board)["task"]["fields"] == {"status": "open"}
 # The editor's clock is 20 minutes behind the tablet's.
 editor.send_request("PUT", "/v1/clock", {"offset_s": 0})
 editor.commit_operations(build_set(board, "task", status="done"))
+upgrade_nodes(*fleet.nodes)
 sync_through(archive, tablet)
 sync_through(archive, editor, tablet, mate)
 statuses = [node.read_items(board)["task"]["fields"]["status"] for node in fleet.nodes]

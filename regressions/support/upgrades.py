@@ -17,14 +17,19 @@ def use_release_0_4():
     support.fleet.BINARY = os.environ["REGRESSION_0_4_BINARY"]
 
 
+def use_release_0_5():
+    """Makes later commands and starts use REGRESSION_0_5_BINARY, which is release 0.5.0. It syncs with 0.4.0."""
+    support.fleet.BINARY = os.environ["REGRESSION_0_5_BINARY"]
+
+
 def use_binary_under_test():
     """Makes later commands and starts use the binary under test."""
     support.fleet.BINARY = BINARY
 
 
-def upgrade_nodes(*nodes, signal_number=signal.SIGTERM):
-    """Switches to the binary under test, then stops each of `nodes` with `signal_number` and starts it."""
-    use_binary_under_test()
+def upgrade_nodes(*nodes, signal_number=signal.SIGTERM, use_release=use_binary_under_test):
+    """Calls `use_release`, then stops each of `nodes` with `signal_number` and starts it."""
+    use_release()
     for node in nodes:
         node.kill(signal_number)
         node.start()
