@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
 use crate::items::{
-    BoardState, Conflict, ConflictId, Effect, ItemKey, SliceOperation, Slot, list_current_conflicts,
+    BoardState, Conflict, ConflictId, Counter, Effect, ItemKey, SliceOperation, Slot, list_current_conflicts,
 };
 use crate::serialization::compute_hash;
 use crate::state::State;
@@ -52,10 +52,22 @@ pub(crate) struct ConflictRecord<'a> {
 impl<'a> ConflictRecord<'a> {
     fn new(board: BoardId, slot: &'a Slot, conflict: Conflict) -> Self {
         let record = Self { board, identity: 0, slot, conflict };
-        Self {
-            identity: compute_hash(&(record.compute_id_with(false), slot.key().birth.compute_hash())),
-            ..record
+        let mut identity = compute_hash(&(record.compute_id_with(false), slot.key().birth.compute_hash()));
+        if let increase_count @ 1.. = record.count_increases() {
+            identity = compute_hash(&(identity, increase_count));
         }
+        Self { identity, ..record }
+    }
+
+    /// The counter that is below zero, if that is the conflict.
+    fn find_counter(&self) -> Option<Counter<'a>> {
+        let Conflict::NegativeCount { counter: name, .. } = &self.conflict else { return None };
+        self.slot.parse().counters.into_iter().find(|counter| counter.name == name.as_bytes())
+    }
+
+    /// A count that returns to an accepted value has had a further increase, whatever the stamps of its additions.
+    fn count_increases(&self) -> u64 {
+        self.find_counter().map_or(0, |counter| counter.increase_count)
     }
 
     pub fn compute_id(&self) -> ConflictId {
@@ -78,11 +90,7 @@ impl<'a> ConflictRecord<'a> {
         let data = self.slot.parse();
         let stamp = match &self.conflict {
             Conflict::SupersededMove { .. } => None,
-            Conflict::NegativeCount { counter: name, .. } => data
-                .counters
-                .iter()
-                .find(|counter| counter.name == name.as_bytes())
-                .map(|counter| counter.changed),
+            Conflict::NegativeCount { .. } => self.find_counter().map(|counter| counter.changed),
             Conflict::EditAfterClose { .. } if self.slot.is_located() => data.list_stamps().max(),
             // The winning key of a departed task also follows its moves between other boards.
             Conflict::EditAfterClose { .. } | Conflict::DuplicateId { .. } => {
@@ -163,8 +171,8 @@ impl Acceptances {
             }
             _ => [record.compute_id(); 2],
         };
-        let stamps =
-            ids.iter().filter_map(|id| self.by_id.get(id)).chain(self.by_identity.get(&record.identity));
+        let by_id = ids.iter().filter_map(|id| self.by_id.get(id)).filter(|_| record.count_increases() == 0);
+        let stamps = by_id.chain(self.by_identity.get(&record.identity));
         stamps.max().is_some_and(|&stamp| record.find_stamp() <= stamp)
     }
 }
@@ -178,7 +186,9 @@ impl State {
         }
         (self.list_recorded_conflicts(board..=board))
             .filter(|record| {
-                acceptances.by_id.contains_key(&record.compute_id()) && !acceptances.accepts(record)
+                acceptances.by_id.contains_key(&record.compute_id())
+                    && record.count_increases() == 0
+                    && !acceptances.accepts(record)
             })
             .collect()
     }

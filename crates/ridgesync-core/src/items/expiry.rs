@@ -107,6 +107,7 @@ impl Slot {
             incarnation: data.incarnation,
             stated_count: None,
             time: None,
+            facts: None,
             effect: Effect::Repair { content, locations: SmallVec::new() },
         })
     }

@@ -317,7 +317,7 @@ impl<'a> SlotData<'a> {
                     initial_stamp: stamp,
                     initial: value,
                     changed: stamp,
-                    sum: 0,
+                    ..Counter::default()
                 });
             }
         }
@@ -328,6 +328,8 @@ impl<'a> SlotData<'a> {
                         name,
                         changed: stamp,
                         sum: value.into(),
+                        // The slots of earlier releases have not counted their additions, so no device may.
+                        increase_count: u64::from(value > 0 && operation.facts.is_some()),
                         ..Counter::default()
                     });
                 }
@@ -356,6 +358,7 @@ impl<'a> SlotData<'a> {
             (counter.initial_stamp, counter.initial).max((other.initial_stamp, other.initial));
         counter.changed = counter.changed.max(other.changed);
         counter.sum = counter.sum.wrapping_add(other.sum);
+        counter.increase_count = counter.increase_count.wrapping_add(other.increase_count);
     }
 }
 

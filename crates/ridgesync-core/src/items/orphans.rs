@@ -113,6 +113,7 @@ pub fn build_orphan_repair(
         incarnation: data.incarnation,
         stated_count: None,
         time: Some(WriteTime { wall_s, stamp: SUBSTITUTE_CREATE_STAMP }),
+        facts: None,
         effect: Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() },
     };
     create.write(&mut slices.push_mut((board, Vec::new())).1);

@@ -75,8 +75,10 @@ fn subtract_slots(board: BoardId, bytes: &[u8], applied_bytes: &[u8]) -> Bytes {
             // The counters of an earlier incarnation are in neither sum.
             for counter in applied.counters.iter().filter(|_| applied.incarnation == slot.change.incarnation)
             {
-                let same = slot.change.counters.iter_mut().filter(|other| other.name == counter.name);
-                same.for_each(|other| other.sum = other.sum.wrapping_sub(counter.sum));
+                for other in slot.change.counters.iter_mut().filter(|other| other.name == counter.name) {
+                    other.sum = other.sum.wrapping_sub(counter.sum);
+                    other.increase_count = other.increase_count.wrapping_sub(counter.increase_count);
+                }
             }
         }
         slot.write(board, &mut output);

@@ -153,6 +153,7 @@ fn build_slice<'a>(
         incarnation: Stamp(0),
         stated_count: None,
         time,
+        facts: None,
         effect,
     }
     .write(&mut slice);

@@ -122,7 +122,18 @@ impl<'a> RepairScope<'a> {
                 _ => Effect::Repair { content: content.clone(), locations: locations.clone() },
             };
             let ItemKey { id, birth } = self.key;
-            (board, SliceOperation { item: id, birth, incarnation, stated_count: None, time: None, effect })
+            (
+                board,
+                SliceOperation {
+                    item: id,
+                    birth,
+                    incarnation,
+                    stated_count: None,
+                    time: None,
+                    facts: None,
+                    effect,
+                },
+            )
         };
         targets.into_iter().map(build_operation).collect()
     }

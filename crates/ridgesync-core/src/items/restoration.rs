@@ -467,6 +467,7 @@ mod tests {
                 incarnation: Stamp(0),
                 stated_count,
                 time: None,
+                facts: None,
                 effect,
             }
             .write(&mut slice);

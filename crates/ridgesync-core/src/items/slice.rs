@@ -5,8 +5,9 @@ use smallvec::SmallVec;
 use super::encoding::{
     Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
 };
+use super::facts::FACTS_KIND;
 use super::value::to_str;
-use super::{Address, Birth, Content, Field, ItemKey, Location, Tallies};
+use super::{Address, Birth, Content, Field, ItemKey, Location, OperationFacts, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, EntryRef, Stamp};
 
@@ -32,6 +33,8 @@ pub struct SliceOperation<'a> {
     pub stated_count: Option<u64>,
     /// Set unless the entry's stamp has the author's wall time, and in a request that may be a retry.
     pub time: Option<WriteTime>,
+    /// `None` for a repair, and for an operation of a release before 0.6.
+    pub facts: Option<OperationFacts>,
     /// What changes.
     pub effect: Effect<'a>,
 }
@@ -115,6 +118,9 @@ impl<'a> SliceOperation<'a> {
 
     /// Appends the encoding. A slice is the concatenation of its operations.
     pub fn write(&self, output: &mut Vec<u8>) {
+        if let Some(facts) = &self.facts {
+            facts.write(output);
+        }
         let kind = match self.effect {
             Effect::Create { .. } => 0,
             Effect::Update { .. } => 1,
@@ -172,7 +178,7 @@ impl<'a> SliceOperation<'a> {
     /// Reads one operation. Only [`validate_slice`] checks text, order and canonical form.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let OperationHeader { head, item, birth, incarnation, stated_count, time } =
+        let OperationHeader { head, item, birth, incarnation, stated_count, time, facts } =
             OperationHeader::read(reader)?;
         let zero = Stamp(0);
         let read_content = |reader: &mut Reader<'a>| {
@@ -207,7 +213,7 @@ impl<'a> SliceOperation<'a> {
                 Effect::Update { .. } | Effect::Delete { .. } => {}
             }
         }
-        Ok(Self { item, birth, incarnation, stated_count, time, effect })
+        Ok(Self { item, birth, incarnation, stated_count, time, facts, effect })
     }
 
     /// Checks text, limits and order.
@@ -233,12 +239,17 @@ struct OperationHeader<'a> {
     incarnation: Stamp,
     stated_count: Option<u64>,
     time: Option<WriteTime>,
+    facts: Option<OperationFacts>,
 }
 
 impl<'a> OperationHeader<'a> {
     #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let head = reader.read_byte()?;
+        let (mut head, mut facts) = (reader.read_byte()?, None);
+        if head & KIND_MASK == FACTS_KIND {
+            facts = Some(OperationFacts::read(head, reader)?);
+            head = reader.read_byte()?;
+        }
         let item = reader.read_prefixed()?;
         let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
         let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
@@ -248,7 +259,7 @@ impl<'a> OperationHeader<'a> {
             let wall_s = reader.read_varint()?;
             time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
         }
-        Ok(Self { head, item, birth, incarnation, stated_count, time })
+        Ok(Self { head, item, birth, incarnation, stated_count, time, facts })
     }
 }
 

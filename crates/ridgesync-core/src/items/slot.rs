@@ -26,6 +26,9 @@ const IS_PENDING: u8 = 64;
 /// The id in the encoding ends with a suffix that is not part of the key.
 const HAS_SUFFIX: u8 = 128;
 
+/// In the length of a counter's name, which is below it.
+const HAS_INCREASE_COUNT: u64 = 1 << 13;
+
 /// The bytes of `~` and 8 hexadecimal digits.
 pub(super) const SUFFIX_LENGTH: usize = 9;
 
@@ -79,6 +82,8 @@ pub struct Counter<'a> {
     pub changed: Stamp,
     /// The exact sum of all additions.
     pub sum: i128,
+    /// The number of positive additions that have [facts](super::OperationFacts). No value recurs without one.
+    pub increase_count: u64,
 }
 
 impl Slot {
@@ -217,6 +222,15 @@ impl<'a> SlotData<'a> {
         self.location().is_some_and(|location| location.board == Some(board))
     }
 
+    /// The stamp of the winning key, if that is a move to `board`, which holds this slot.
+    #[inline]
+    pub fn find_winning_move(&self, board: BoardId) -> Option<Stamp> {
+        let stamp = self.location().filter(|key| key.board == Some(board))?.stamp;
+        // A task that moves in the transaction of its create has that create on its destination.
+        (stamp != self.content.created || self.birth.board().is_some_and(|first| first != board))
+            .then_some(stamp)
+    }
+
     /// Whether the winning key names another board than `board`, which holds this slot.
     #[inline]
     pub fn has_departed(&self, board: BoardId) -> bool {
@@ -345,23 +359,30 @@ impl<'a> Element<'a> for Counter<'a> {
 
     #[inline]
     fn write(&self, base: Stamp, output: &mut Vec<u8>) {
-        write_prefixed(output, self.name);
+        let flag = if self.increase_count == 0 { 0 } else { HAS_INCREASE_COUNT };
+        write_varint(output, self.name.len() as u64 | flag);
+        output.extend_from_slice(self.name);
         write_stamp(output, self.initial_stamp, base);
         write_signed(output, self.initial);
         write_stamp(output, self.changed, base);
         let low = self.sum as i64;
         write_signed(output, low);
         write_signed(output, (self.sum.wrapping_sub(low.into()) >> 64) as i64);
+        if flag != 0 {
+            write_varint(output, self.increase_count);
+        }
     }
 
     #[inline]
     fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let head = reader.read_varint()?;
         Ok(Self {
-            name: reader.read_prefixed()?,
+            name: reader.read_bytes((head & !HAS_INCREASE_COUNT) as usize)?,
             initial_stamp: read_stamp(reader, base)?,
             initial: reader.read_signed()?,
             changed: read_stamp(reader, base)?,
             sum: i128::from(reader.read_signed()?).wrapping_add(i128::from(reader.read_signed()?) << 64),
+            increase_count: if head & HAS_INCREASE_COUNT == 0 { 0 } else { reader.read_varint()? },
         })
     }
 

@@ -11,8 +11,8 @@ use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::unjoined_copies::holds_other_item;
 use super::value::to_str;
 use super::{
-    Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, SliceOperation, Slot, Value,
-    ValueRef, WriteTime,
+    Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, OperationFacts, SliceOperation,
+    Slot, Value, ValueRef, WriteTime,
 };
 use crate::{BoardId, Stamp};
 
@@ -288,9 +288,24 @@ impl<'a> Transaction<'a> {
             };
             let has_incarnation = key.birth == Birth::Unknown && !matches!(effect, Effect::Delete { .. });
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp(0) };
+            let left_slot = item.source.filter(|(source, _)| *source == board && item.board != Some(board));
+            let facts = Some(OperationFacts {
+                has_suffix: item.source.is_some_and(|(_, slot)| slot.has_suffix()),
+                ended_move: left_slot
+                    .and_then(|(_, slot)| slot.parse().find_winning_move(board))
+                    .unwrap_or_default(),
+            });
             effects.push((
                 board,
-                SliceOperation { item: key.id, birth: key.birth, incarnation, stated_count, time, effect },
+                SliceOperation {
+                    item: key.id,
+                    birth: key.birth,
+                    incarnation,
+                    stated_count,
+                    time,
+                    facts,
+                    effect,
+                },
             ));
         };
         if let Some((source, slot)) = item.source {

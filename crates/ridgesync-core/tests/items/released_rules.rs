@@ -12,7 +12,7 @@ pub fn downgrade_slices(slices: Slices) -> Slices {
     let downgrade_slice = |(board, slice): (BoardId, Vec<u8>)| {
         let mut output = Vec::new();
         for mut operation in parse_slice(&slice) {
-            operation.birth = Birth::Unknown;
+            (operation.birth, operation.facts) = (Birth::Unknown, None);
             match &mut operation.effect {
                 Effect::MoveOut { content, .. } => *content = Content::default(),
                 Effect::MoveIn { content } => {
@@ -53,6 +53,7 @@ pub fn build_released_repair(boards: &BoardMap) -> Slices {
         incarnation: Stamp(0),
         stated_count: None,
         time: None,
+        facts: None,
         effect,
     }
     .write(&mut slice);

@@ -48,6 +48,23 @@ fn an_equal_overdraw_after_the_clock_was_set_back_is_listed() {
 }
 
 #[test]
+fn earlier_additions_that_sum_to_zero_reopen_an_accepted_count() {
+    let mut fleet = Fleet::new(&["*", "X", "X"]);
+    add_delta(&mut fleet, 1, "count", 5);
+    add_delta(&mut fleet, 1, "count", -5);
+    (0..5_000).for_each(|_| add_delta(&mut fleet, 1, "ordered", 1));
+    fleet.pass_day();
+    add_delta(&mut fleet, 2, "count", -1);
+    accept_all(&mut fleet, 2);
+    fleet.run_meeting(1, 0, false);
+    assert!(fleet.run_meeting(2, 0, false) < 1_500, "the catch-up was no state transfer");
+    assert_eq!(count_conflicts(&fleet), [1, 0, 1]);
+    accept_all(&mut fleet, 2);
+    fleet.meet_all();
+    assert_eq!(count_conflicts(&fleet), [0; 3]);
+}
+
+#[test]
 fn an_accepted_count_stays_closed_after_a_state_transfer() {
     let mut fleet = Fleet::new(&["*", "X", "X"]);
     add_delta(&mut fleet, 1, "count", -1);

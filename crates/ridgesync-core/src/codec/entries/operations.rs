@@ -15,6 +15,7 @@ use crate::codec::entropy::numbers::{BitModel, NumberModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::limits::{check_count, check_length};
 use crate::codec::models::boards::{BoardIndex, BoardRole};
+use crate::codec::models::facts::{FactContext, FactModel};
 use crate::codec::models::fields::{KnownField, KnownFields};
 use crate::codec::models::locations::LocationModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
@@ -23,8 +24,8 @@ use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::slots::{SlotClass, SlotIndex};
 use crate::items::{
-    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, ValueRef,
-    WriteTime,
+    Address, Amount, Content, Effect, Field, ItemKey, Location, OperationFacts, SliceOperation, StampedField,
+    ValueRef, WriteTime,
 };
 use crate::{DecodeError, Stamp};
 
@@ -82,6 +83,7 @@ pub struct OperationModel {
     delta_counts: [NumberModel; 2],
     locations: LocationModel,
     versions: VersionModel,
+    facts: FactModel,
     is_destination_listed: BitModel,
     /// By whether the entry is whole or the board is in the scope.
     has_move_in: [BitModel; 2],
@@ -122,7 +124,8 @@ impl OperationModel {
             OperationKind::DeleteTask | OperationKind::DeleteSupply => {
                 shared.slots.set_class(slot, SlotClass::Hidden)?;
                 let is_supply = signature.kind == OperationKind::DeleteSupply;
-                self.emit::<C>(slot, version, shared, || Effect::Delete { is_supply })
+                let facts = self.code_facts(coder, operation, signature.kind, context, shared);
+                self.emit::<C>(slot, (version, facts), shared, || Effect::Delete { is_supply })
             }
         }
     }
@@ -146,6 +149,31 @@ impl OperationModel {
         let slots = (target.slot, target.payload_slot);
         let version = self.versions.code(coder, source, (kind, context.stamp), slots, &mut shared.slots);
         Operation { source, target, version }
+    }
+
+    /// Call it after the payload, whose stamps predict the facts.
+    #[inline]
+    fn code_facts<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        Operation { source, target: Target { slot, .. }, .. }: Operation<'_, '_>,
+        kind: OperationKind,
+        context: &EntryContext<'_, '_>,
+        SharedModels { slots, boards, .. }: &SharedModels,
+    ) -> Option<OperationFacts> {
+        let record = slots.get(slot);
+        let context = FactContext {
+            kind,
+            last_move: record.last_move,
+            has_moved: slots
+                .get_key(slot)
+                .birth
+                .board()
+                .is_some_and(|first| first != boards.get_id(record.board)),
+            fields: slots.get_fields(slot),
+            timeline: Timeline { latest: context.stamp, likely_stamps: &[] },
+        };
+        self.facts.code(coder, source.and_then(|source| source.facts), context)
     }
 
     /// Codes the payload of a move in or a repair, whose values are expected at `address`.
@@ -198,7 +226,7 @@ impl OperationModel {
     fn code_write<C: Coder>(
         &mut self,
         coder: &mut C,
-        Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
+        operation @ Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
         signature: &Signature,
         context: &EntryContext<'_, '_>,
         shared: &mut SharedModels,
@@ -239,8 +267,9 @@ impl OperationModel {
                 .slots
                 .set_class(slot, if amounts.is_empty() { SlotClass::Task } else { SlotClass::Supply })?;
         }
+        let facts = self.code_facts(coder, operation, signature.kind, context, shared);
         let values = &shared.values;
-        self.emit::<C>(slot, version, shared, || {
+        self.emit::<C>(slot, (version, facts), shared, || {
             let fields = fields.iter().map(|&field| field.resolve(values));
             let fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
             let amounts = signature.counters.iter().zip(amounts);
@@ -259,7 +288,7 @@ impl OperationModel {
     fn code_move_out<C: Coder>(
         &mut self,
         coder: &mut C,
-        Operation { source, target, version }: Operation<'_, '_>,
+        operation @ Operation { source, target, version }: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
         shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
@@ -307,7 +336,8 @@ impl OperationModel {
             }
         };
         let content = KnownContent { absent, ..KnownContent::default() };
-        self.emit::<C>(slot, version, shared, || Effect::MoveOut {
+        let facts = self.code_facts(coder, operation, OperationKind::MoveOut, context, shared);
+        self.emit::<C>(slot, (version, facts), shared, || Effect::MoveOut {
             to,
             content: content.resolve(&shared.values),
         })
@@ -329,7 +359,9 @@ impl OperationModel {
         shared.slots.merge_fields(slot, &content.fields);
         shared.slots.get_mut(slot).created = content.created;
         shared.slots.set_class(slot, SlotClass::Task)?;
-        self.emit::<C>(slot, version, shared, || Effect::MoveIn {
+        let facts = self.code_facts(coder, operation, OperationKind::MoveIn, context, shared);
+        shared.slots.get_mut(slot).last_move = context.stamp;
+        self.emit::<C>(slot, (version, facts), shared, || Effect::MoveIn {
             content: content.resolve(&shared.values),
         })?;
         Ok(content.fields)
@@ -378,6 +410,7 @@ impl OperationModel {
         let winner = winner.and_then(|location| location.board);
         let usage = (PayloadUsage::Repair, Location::find_winning_address(&locations));
         let content = self.code_payload(coder, operation, usage, context, shared)?;
+        let facts = self.code_facts(coder, operation, OperationKind::Repair, context, shared);
 
         for (position, board) in std::iter::once(own_board).chain(boards).enumerate() {
             let id = shared.boards.get_id(board);
@@ -403,7 +436,7 @@ impl OperationModel {
                     if position == 0 { content } else { derive_repair_content(&content, &locations) };
                 Effect::Repair { content, locations: locations.clone() }
             };
-            self.emit::<C>(slot, version, shared, build_effect)?;
+            self.emit::<C>(slot, (version, facts), shared, build_effect)?;
         }
         Ok(())
     }
@@ -426,7 +459,7 @@ impl OperationModel {
     fn emit<'a, C: Coder>(
         &mut self,
         slot: SlotIndex,
-        (incarnation, stated_count): Version,
+        ((incarnation, stated_count), facts): (Version, Option<OperationFacts>),
         shared: &'a SharedModels,
         build_effect: impl FnOnce() -> Effect<'a>,
     ) -> Result<(), DecodeError> {
@@ -440,6 +473,7 @@ impl OperationModel {
             incarnation,
             stated_count,
             time: self.time,
+            facts,
             effect: build_effect(),
         };
         self.builder.add_operation(shared.boards.get_id(shared.slots.get(slot).board), &operation)

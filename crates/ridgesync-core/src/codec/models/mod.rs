@@ -3,6 +3,7 @@
 pub mod addresses;
 pub mod births;
 pub mod boards;
+pub mod facts;
 pub mod fields;
 pub mod id_patterns;
 pub mod item_keys;

@@ -50,6 +50,8 @@ pub struct SlotRecord {
     pub slice_count: Option<u32>,
     /// See [`SlotRecord::get_created`]. 0 if unknown.
     pub created: Stamp,
+    /// The stamp of the stream's last move to the slot, or 0.
+    pub last_move: Stamp,
     /// The fields that the stream has written or carried: a range of `SlotTable::fields`.
     field_start: u32,
     field_count: u16,
@@ -122,7 +124,7 @@ impl SlotTable {
     #[inline]
     pub fn add_slot(&mut self, board: BoardIndex, key: ItemKey<'_>, slice_count: Option<u32>) -> SlotIndex {
         self.id_length += key.id.len();
-        let (class, created, field_start, field_count) = Default::default();
+        let (class, created, last_move, field_start, field_count) = Default::default();
         self.records.push(SlotRecord {
             id: SmallVec::from_slice(key.id),
             birth: key.birth,
@@ -130,6 +132,7 @@ impl SlotTable {
             class,
             slice_count,
             created,
+            last_move,
             field_start,
             field_count,
         });

@@ -356,8 +356,16 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
     content.absent.push(AbsentField { name: b"\0minimum:0000000000000003", stamp: minimum, address });
     let (birth, mut slice) = (Birth::Task { board: first, generation: 0 }, Vec::new());
     let effect = Effect::Repair { content, locations: Default::default() };
-    SliceOperation { item: b"t", birth, incarnation: Stamp(0), stated_count: None, time: None, effect }
-        .write(&mut slice);
+    SliceOperation {
+        item: b"t",
+        birth,
+        incarnation: Stamp(0),
+        stated_count: None,
+        time: None,
+        facts: None,
+        effect,
+    }
+    .write(&mut slice);
     append_entry(&mut boards, minimum, vec![(first, slice)]);
     assert_eq!(boards[&first].pending_tasks().count(), 1);
 

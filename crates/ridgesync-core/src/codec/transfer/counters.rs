@@ -23,6 +23,8 @@ pub struct CounterModel {
     /// The last class is for a counter without additions.
     sums: [SignedModel; CHANGE_CLASS_COUNT + 1],
     sum_overflows: UnaryModel<1>,
+    /// By whether the sum is positive.
+    increase_counts: [UnaryModel<4>; 2],
 }
 
 impl CounterModel {
@@ -63,6 +65,7 @@ impl CounterModel {
         let low = self.sums[class].code(coder, source.sum as i64);
         let high = self.sum_overflows.code(coder, (source.sum.wrapping_sub(low.into()) >> 64) as u64);
         let sum = (i128::from(high) << 64).wrapping_add(low.into());
-        Ok(Counter { name: &[], initial_stamp, initial, changed, sum })
+        let increase_count = self.increase_counts[usize::from(sum > 0)].code(coder, source.increase_count);
+        Ok(Counter { name: &[], initial_stamp, initial, changed, sum, increase_count })
     }
 }
