@@ -624,7 +624,7 @@ Bounds within an id would remove the limit, but a sender of 0.4.0 would misread 
 **Fix.** `Piece::get_id_range` gives every bound from the key. A slot outside its range ends the session. For a receiver of 0.4.0, the sender ends a range wherever that release would skip a slot.
 Boards that are already truncated are [replaced](items.md#upgrade-keeps-damaged-boards).
 
-**Tests.** `meetings/snapshots.rs`; the model test, whose ids are now prefixes of each other and get suffixes; the cases `join_drops_items_after_suffixed_id`, `rebase_drops_shown_items` and `old_joiner_keeps_suffixed_ids`.
+**Tests.** `meetings/snapshots.rs`; the model test, whose ids are now prefixes of each other and get suffixes; the cases `join_drops_items_after_suffixed_id` and `rebase_drops_shown_items`.
 
 **Cost.** For a receiver of 0.4.0, one more run header for each such id. Not measured.
 

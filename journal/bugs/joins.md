@@ -211,7 +211,7 @@ after an upgrade.
 **Fix.** The receiver counts only entries with a slice on the scope. For receivers of 0.4.0, the sender adds the other delivered entries to its heads. Either change is enough.
 A sender whose boards are unverified, or show a written-off entry, does not use its own dependencies.
 
-**Tests.** `meetings/snapshots.rs`; `model/heads.rs`, which checks every summary, every board's and snapshot's heads and the dependencies against the true graph; the cases `join_loses_dependency`, `join_doubles_addition` and `mixed_crew_keeps_dependency`.
+**Tests.** `meetings/snapshots.rs`; `model/heads.rs`, which checks every summary, every board's and snapshot's heads and the dependencies against the true graph; the cases `join_loses_dependency` and `join_doubles_addition`.
 
 **Cost.** Not measured.
 

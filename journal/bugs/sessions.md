@@ -147,7 +147,7 @@ only new notices.
 
 **Cost:** One more round trip for a long directory, and for differing notices if they are more than 16. A tablet of 0.4.0 that is
 dialed learns 256 new ranges of names per meeting. A dialer of 0.4.0 gets the whole directory, since an independent model tester
-showed that such an archive never got the rest (`progress/dialing_0_4_archive_misses_names`).
+showed that such an archive never got the rest.
 
 ## edit-waits-for-unstored-board
 
@@ -899,7 +899,7 @@ dialer forgets a rejected one.
 
 **Fix.** A peer of 0.4.0 gets the requests of all tablets as one `RefillRequest`, under the largest device id, so they take one of its slots. A device merges the open requests that it knows into the peer's version, and removes the entries that it has regained. Any relaying device of 0.5.0 closes a version that is 14 days old. A tablet with `"relay":false` is not sent the peer's version, so it replaces it; the other tablets add theirs again at their next meeting.
 
-**Test.** `restored_tablet_behind_0_4_gateway`. `tablet_requests_block_0_4_refill` checks that an archive's request still finds a slot.
+**Test.** `tablet_requests_block_0_4_refill` checks that an archive's request still finds a slot.
 
 **Cost.** Not measured.
 
