@@ -11,8 +11,11 @@ use crate::items::BoardState;
 use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
-/// The key of the state in [`Table::State`]. A store without it is empty, or has a released format.
-const STATE_KEY: &[u8] = b"state 6";
+/// The key of the state in [`Table::State`]. A store without it is empty, or has format 2 or 3.
+const STATE_KEY: &[u8] = b"state 4";
+
+/// The key of the format version of that state, from format 6 on.
+const FORMAT_KEY: &[u8] = b"format";
 
 /// A value of [`Table::Boards`].
 #[derive(Serialize, Deserialize)]
@@ -41,6 +44,9 @@ pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
+        if store.get_value(Table::State, FORMAT_KEY)?.is_none() {
+            return Ok(None);
+        }
         read_save_point(store, STATE_KEY, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
     }
 
@@ -69,6 +75,7 @@ impl State {
             )?;
             volatile.saved_table_extension_count += 1;
         }
+        store.put_value(Table::State, FORMAT_KEY, Some(&serialize(&super::STORE_FORMAT_VERSION)))?;
         let table = &self.volatile.writer_table;
         let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self);
         store.put_value(Table::State, STATE_KEY, Some(&table.use_for_serde(|| serialize(&value))))
