@@ -231,35 +231,3 @@ macro_rules! serialize_as_text {
 }
 
 serialize_as_text!(Dot, BoardId);
-
-/// A hybrid logical time: Unix seconds in the high 40 bits, and a counter in the low 24.
-///
-/// An entry's stamp exceeds the stamp of every entry that it causally follows. Concurrent entries can
-/// have equal stamps.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Stamp(pub u64);
-
-impl Stamp {
-    /// The width of the counter.
-    pub const COUNTER_BITS: u32 = 24;
-
-    /// Combines the low 40 bits of `seconds` and the low 24 of `counter`.
-    pub fn new(seconds: u64, counter: u64) -> Self {
-        Self(seconds << Self::COUNTER_BITS | counter & ((1 << Self::COUNTER_BITS) - 1))
-    }
-
-    /// The first stamp of the second `seconds`, saturating.
-    pub fn from_seconds(seconds: u64) -> Self {
-        Self(seconds.min(u64::MAX >> Self::COUNTER_BITS) << Self::COUNTER_BITS)
-    }
-
-    /// The Unix seconds.
-    pub fn seconds(self) -> u64 {
-        self.0 >> Self::COUNTER_BITS
-    }
-
-    /// The position within the second.
-    pub fn counter(self) -> u32 {
-        (self.0 & ((1 << Self::COUNTER_BITS) - 1)) as u32
-    }
-}

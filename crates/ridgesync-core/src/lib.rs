@@ -33,6 +33,7 @@ mod released_acceptances;
 mod replica;
 mod serialization;
 mod session;
+mod stamp;
 mod state;
 mod status;
 pub mod store;
@@ -49,7 +50,7 @@ pub use devices::{DeviceContact, Holders};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use error::ReplicaError;
-pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
+pub use ids::{BoardId, DeviceId, Dot, WriterId};
 pub use memory_store::MemoryStore;
 pub use notice::{Notice, SignedNotice};
 pub use precondition::Precondition;
@@ -61,6 +62,7 @@ pub use session::{
     Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork,
     Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
 };
+pub use stamp::Stamp;
 pub use state::{Age, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION};
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use tuning::Tuning;

@@ -93,7 +93,7 @@ pub(crate) fn list_conflicts(
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,
     query: &ConflictsQuery,
-    now_s: u64,
+    _now_s: u64,
 ) -> Result<ConflictList, StoreError> {
     let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
     let open: Vec<_> = view.list_keyed_conflicts(boards).collect();
@@ -112,7 +112,7 @@ pub(crate) fn list_conflicts(
         find_moves(view, reader, index, &distinct_moves)?
     };
     let mut conflicts =
-        Vec::from_iter(page.iter().map(|(key, listed)| describe_conflict(view, *key, listed.clone(), now_s)));
+        Vec::from_iter(page.iter().map(|(key, listed)| describe_conflict(view, *key, listed.clone())));
     for (conflict, recorded) in conflicts.iter_mut().zip(moves) {
         let Some(cause) = recorded.and_then(|recorded| causes.remove(&recorded)) else { continue };
         // After a clock that was ahead, the stamp gives only an estimate of the time.
@@ -129,12 +129,11 @@ fn describe_conflict(
     view: &View,
     key: ItemKey<'_>,
     (id, board, conflict): (ConflictId, BoardId, items::Conflict),
-    now_s: u64,
 ) -> Conflict {
     let item = conflict.item().to_owned();
     let kind = match conflict {
         items::Conflict::SupersededMove { to, winner, stamp, .. } => {
-            ConflictKind::SupersededMove { superseded_to: to, winner, moved_at_s: stamp.infer_wall_s(now_s) }
+            ConflictKind::SupersededMove { superseded_to: to, winner, moved_at_s: stamp.wall_s() }
         }
         items::Conflict::DuplicateId { original, .. } => ConflictKind::DuplicateId { original },
         items::Conflict::NegativeCount { counter, value, .. } => {

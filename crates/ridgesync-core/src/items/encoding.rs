@@ -4,6 +4,7 @@ use smallvec::{Array, SmallVec};
 
 use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
+use crate::stamp::TailElement;
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -33,7 +34,7 @@ impl<'a> StampedField<'a> {
     /// A field on the board where it was written.
     #[inline]
     pub fn new(name: &'a [u8], stamp: Stamp, value: ValueRef<'a>) -> Self {
-        Self { name, stamp, arrival: Stamp(0), value }
+        Self { name, stamp, arrival: Stamp::ZERO, value }
     }
 }
 
@@ -263,12 +264,15 @@ fn is_valid_text(text: &[u8], max_length: usize) -> bool {
     text.len() <= max_length && (text.is_ascii() || str::from_utf8(text).is_ok())
 }
 
-/// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`.
+/// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`. The number of further
+/// elements is in the bits above that counter, and those follow it.
 #[inline(always)]
 pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
-    let has_counter = stamp.counter() != base.counter();
+    let has_counter = stamp.counter() != base.counter() || stamp.has_tail();
     write_signed(output, (stamp.seconds() as i64 - base.seconds() as i64) << 1 | i64::from(has_counter));
-    if has_counter {
+    if stamp.has_tail() {
+        write_counter_and_tail(output, stamp);
+    } else if has_counter {
         write_varint(output, stamp.counter().into());
     }
 }
@@ -277,5 +281,27 @@ pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
 pub(super) fn read_stamp(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
     let head = reader.read_signed()?;
     let counter = if head & 1 == 0 { base.counter().into() } else { reader.read_varint()? };
-    Ok(Stamp(base.seconds().wrapping_add_signed(head >> 1) << Stamp::COUNTER_BITS | counter))
+    let first = Stamp::new(base.seconds().wrapping_add_signed(head >> 1), counter);
+    match counter >> Stamp::COUNTER_BITS {
+        0 => Ok(first),
+        element_count => read_tail(reader, first, element_count),
+    }
+}
+
+#[cold]
+fn write_counter_and_tail(output: &mut Vec<u8>, stamp: Stamp) {
+    let element_count = stamp.list_tail().count() as u64;
+    write_varint(output, element_count << Stamp::COUNTER_BITS | u64::from(stamp.counter()));
+    for element in stamp.list_tail() {
+        write_varint(output, element.distance_s);
+        write_varint(output, element.counter);
+    }
+}
+
+#[cold]
+fn read_tail(reader: &mut Reader<'_>, first: Stamp, element_count: u64) -> Result<Stamp, DecodeError> {
+    (0..element_count).try_fold(first, |stamp, _| {
+        let element = TailElement { distance_s: reader.read_varint()?, counter: reader.read_varint()? };
+        stamp.append(element).ok_or(DecodeError::Malformed("an element of a stamp is out of range"))
+    })
 }

@@ -17,7 +17,7 @@ impl Stamp {
     pub(crate) fn from_import_time(wall_s: u64) -> Self {
         let offset = u64::from(u32::MAX).saturating_sub(wall_s);
         let second = Self::from_seconds(FIRST_IMPORT_SECOND + offset / IMPORT_COUNTER_COUNT);
-        Self(second.0 + FIRST_IMPORT_COUNTER + offset % IMPORT_COUNTER_COUNT)
+        Self::from_bits(second.to_bits() + FIRST_IMPORT_COUNTER + offset % IMPORT_COUNTER_COUNT)
     }
 
     /// This stamp, or the wall time of its import.
@@ -58,7 +58,7 @@ mod tests {
 
         #[test]
         fn the_stamps_of_reset_clocks_are_no_imports(times_s in prop::collection::vec(0..600_u64, 1..50)) {
-            let mut stamp = Stamp(0);
+            let mut stamp = Stamp::ZERO;
             for wall_s in times_s {
                 stamp = stamp.follow_at(wall_s);
                 prop_assert_eq!(stamp.to_import_time(), None);

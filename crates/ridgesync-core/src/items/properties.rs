@@ -126,7 +126,7 @@ fn build_slice<'a>(
     fields: impl Iterator<Item = Field<'a>>,
     stamp: Stamp,
     wall_s: u64,
-    excludes_retry: impl Fn(&[u8], Stamp) -> bool,
+    _excludes_retry: impl Fn(&[u8], Stamp) -> bool,
 ) -> Vec<u8> {
     let mut fields: SmallVec<[Field<'_>; 6]> = fields.collect();
     fields.sort_unstable_by_key(|field| field.name);
@@ -134,16 +134,7 @@ fn build_slice<'a>(
     let time = (wall_s < stamp.seconds()).then(|| {
         let overwritten =
             state.list_properties("").filter(|old| fields.iter().any(|new| new.name == old.name));
-        let latest = overwritten
-            .map(|field| {
-                if excludes_retry(field.name, field.stamp) {
-                    field.stamp
-                } else {
-                    field.stamp.get_write_back_stamp()
-                }
-            })
-            .max()
-            .unwrap_or_default();
+        let latest = overwritten.map(|field| field.stamp).max().unwrap_or_default();
         WriteTime { wall_s, stamp: latest.follow_at(wall_s).min(stamp) }
     });
     let (effect, mut slice) = (Effect::Update { fields, deltas: SmallVec::new() }, Vec::new());

@@ -48,9 +48,9 @@ pub fn build_slices_with_bounds(
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
     get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
-    excludes_retry: RetryExclusion<'_>,
+    _excludes_retry: RetryExclusion<'_>,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    fold_operations(boards, operations, (stamp, wall_s), get_bound, excludes_retry, SizeLimits::Standard)
+    fold_operations(boards, operations, (stamp, wall_s), get_bound, SizeLimits::Standard)
 }
 
 impl SizeLimits {
@@ -61,7 +61,7 @@ impl SizeLimits {
         operations: &[Operation],
         stamp: Stamp,
     ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-        fold_operations(boards, operations, (stamp, stamp.seconds()), &|_| stamp, &|_, _, _, _| false, self)
+        fold_operations(boards, operations, (stamp, stamp.seconds()), &|_| stamp, self)
     }
 }
 
@@ -70,7 +70,6 @@ fn fold_operations(
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
     get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
-    excludes_retry: RetryExclusion<'_>,
     limits: SizeLimits,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
@@ -78,15 +77,8 @@ fn fold_operations(
     }
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    let mut transaction = Transaction {
-        boards,
-        stamp,
-        wall_s,
-        get_bound,
-        excludes_retry,
-        items: Vec::new(),
-        indices: BTreeMap::new(),
-    };
+    let mut transaction =
+        Transaction { boards, stamp, wall_s, get_bound, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
         let (board, id) = operation.target();
         if id.is_empty() {
@@ -126,7 +118,6 @@ struct Transaction<'a> {
     wall_s: u64,
     /// See [`build_slices_with_bounds`].
     get_bound: &'a dyn Fn(ItemKey<'_>) -> Stamp,
-    excludes_retry: RetryExclusion<'a>,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -372,19 +363,7 @@ impl<'a> Transaction<'a> {
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
                 .fold(bound, Stamp::max)
         });
-        let may_be_retry = item.source.is_none_or(|source| self.may_be_retry(source, overwritten));
-        let overwritten = if may_be_retry { overwritten.get_write_back_stamp() } else { overwritten };
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
-    }
-
-    /// Whether a retry may have written `stamp` to the item of `slot`, so that a write-back can take its successor.
-    fn may_be_retry(&self, (board, slot): (BoardId, &Slot), stamp: Stamp) -> bool {
-        let data = slot.parse();
-        let fields = data.content.registers(board).map(|field| (Some(field.name), field.stamp));
-        let versions = fields.chain(data.locations.iter().map(|key| (None, key.stamp)));
-        let mut writes = versions.filter(|(_, other)| *other == stamp).peekable();
-        writes.peek().is_none()
-            || !writes.all(|(field, _)| (self.excludes_retry)(board, data.key(), field, stamp))
     }
 
     fn get_slot(&self, board: BoardId, key: ItemKey<'_>) -> Option<&'a Slot> {

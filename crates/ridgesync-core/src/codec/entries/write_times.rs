@@ -6,9 +6,6 @@ use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::items::WriteTime;
 
-/// A wall time that is closer than this to its estimate is coded against it.
-const MAX_ESTIMATE_ERROR_S: u64 = 4_096;
-
 /// The wall time of each entry, and the stamp of each of its operations.
 #[derive(Default)]
 pub struct WriteTimeModel {
@@ -17,9 +14,7 @@ pub struct WriteTimeModel {
     /// The wall time of the current entry.
     wall_s: Option<u64>,
     last_wall_s: Option<u64>,
-    is_estimated: BitModel,
-    /// Against the previous wall time, and against the estimate.
-    errors: [SignedModel; 2],
+    intervals: SignedModel,
     /// By whether the item is a task from another board.
     stamps: [StoredStampModel; 2],
     ages: AgeModel,
@@ -34,10 +29,7 @@ impl WriteTimeModel {
             return;
         }
         let (wall_s, previous_s) = (wall_s.unwrap_or(0), self.last_wall_s.unwrap_or(stamp.seconds()));
-        let estimate_s = stamp.estimate_wall_s(previous_s);
-        let is_estimated = self.is_estimated.code(coder, wall_s.abs_diff(estimate_s) < MAX_ESTIMATE_ERROR_S);
-        let base_s = if is_estimated { estimate_s } else { previous_s };
-        self.wall_s = Some(self.errors[usize::from(is_estimated)].code_relative(coder, wall_s, base_s));
+        self.wall_s = Some(self.intervals.code_relative(coder, wall_s, previous_s));
         self.last_wall_s = self.wall_s;
     }
 

@@ -5,6 +5,7 @@ use crate::codec::entropy::numbers::{
     BitModel, NumberModel, SignedModel, code_tree, get_half_octave, get_width,
 };
 use crate::codec::entropy::range_coder::Coder;
+use crate::stamp::TailElement;
 
 const PACE_CLASS_COUNT: usize = 28;
 
@@ -29,17 +30,17 @@ impl EntryStampModel {
     pub fn code<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, is_same_writer: bool) -> Stamp {
         let previous = self.previous;
         let is_jump = stamp.seconds() < previous.seconds();
-        let seconds = if previous.0 == 0 || self.is_earlier[usize::from(is_same_writer)].code(coder, is_jump)
-        {
-            let seconds = self.rewinds.code_relative(coder, stamp.seconds(), self.last_rewind.seconds());
-            self.last_rewind = Stamp::from_seconds(seconds);
-            seconds
-        } else {
-            let model = &mut self.intervals[get_half_octave(self.pace >> 7, PACE_CLASS_COUNT - 1)];
-            let interval = model.code(coder, stamp.seconds().wrapping_sub(previous.seconds()));
-            self.pace = self.pace - self.pace / 32 + interval.min(1 << 16) as u32 * (256 / 32);
-            previous.seconds().wrapping_add(interval)
-        };
+        let seconds =
+            if previous == Stamp::ZERO || self.is_earlier[usize::from(is_same_writer)].code(coder, is_jump) {
+                let seconds = self.rewinds.code_relative(coder, stamp.seconds(), self.last_rewind.seconds());
+                self.last_rewind = Stamp::from_seconds(seconds);
+                seconds
+            } else {
+                let model = &mut self.intervals[get_half_octave(self.pace >> 7, PACE_CLASS_COUNT - 1)];
+                let interval = model.code(coder, stamp.seconds().wrapping_sub(previous.seconds()));
+                self.pace = self.pace - self.pace / 32 + interval.min(1 << 16) as u32 * (256 / 32);
+                previous.seconds().wrapping_add(interval)
+            };
         // Within one second the counters ascend, if entries are in stamp order.
         let (context, base) = match seconds == previous.seconds() {
             true => (1 + usize::from(previous.counter() > 0), previous.counter()),
@@ -101,6 +102,7 @@ pub struct AgeModel {
     span_parts: [BitModel; 1 << SPAN_BITS],
     seconds: SignedModel,
     counters: [SignedModel; 2],
+    tails: TailModel,
 }
 
 const SPAN_BITS: u32 = 5;
@@ -130,8 +132,9 @@ impl AgeModel {
             false => (self.code_seconds(coder, stamp.seconds(), latest.seconds()), 0),
         };
         let model = &mut self.counters[usize::from(is_same_second)];
-        let counter = model.code_relative(coder, stamp.counter().into(), base_counter.into());
-        Stamp::new(seconds, counter)
+        self.tails.code(coder, stamp, seconds, |coder, counter| {
+            model.code_relative(coder, counter, base_counter.into())
+        })
     }
 
     fn code_seconds<C: Coder>(&mut self, coder: &mut C, seconds: u64, latest_s: u64) -> u64 {
@@ -147,5 +150,63 @@ impl AgeModel {
         let seconds = self.seconds.code_relative(coder, seconds, latest_s);
         self.earliest_s = Some(self.earliest_s.unwrap_or(seconds).min(seconds));
         seconds
+    }
+}
+
+/// No element has this counter. It says that the real one follows, and then further elements.
+const TAIL_ESCAPE: u64 = 1 << Stamp::COUNTER_BITS;
+
+/// The elements of a stamp after the first. Only a wrong clock causes them, so other stamps pay nothing for them.
+#[derive(Default)]
+pub struct TailModel(Option<Box<ElementModels>>);
+
+#[derive(Default)]
+struct ElementModels {
+    seconds: SignedModel,
+    /// The second of the last element so far.
+    previous_s: Option<u64>,
+    /// For the first element, and for the others.
+    counters: [NumberModel; 2],
+    has_next: BitModel,
+}
+
+impl TailModel {
+    /// Codes the rest of `stamp`, whose `seconds` are coded. `code_counter` codes the counter of an ordinary stamp.
+    #[inline]
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        stamp: Stamp,
+        seconds: u64,
+        code_counter: impl FnOnce(&mut C, u64) -> u64,
+    ) -> Stamp {
+        match code_counter(coder, if stamp.has_tail() { TAIL_ESCAPE } else { stamp.counter().into() }) {
+            TAIL_ESCAPE => self.0.get_or_insert_default().code(coder, stamp, seconds),
+            counter => Stamp::new(seconds, counter),
+        }
+    }
+}
+
+impl ElementModels {
+    #[cold]
+    fn code<C: Coder>(&mut self, coder: &mut C, source: Stamp, seconds: u64) -> Stamp {
+        let mut stamp = Stamp::new(seconds, self.counters[0].code(coder, source.counter().into()));
+        let mut elements = source.list_tail().peekable();
+        loop {
+            let (element, last_s) = (elements.next().unwrap_or_default(), stamp.wall_s());
+            let base_s = self.previous_s.unwrap_or(last_s);
+            let wall_s = self.seconds.code_relative(coder, last_s.wrapping_sub(element.distance_s), base_s);
+            self.previous_s = Some(wall_s);
+            let counter = self.counters[1].code(coder, element.counter);
+            // Only malformed input has an element that does not fit.
+            let Some(longer) = stamp.append(TailElement { distance_s: last_s.wrapping_sub(wall_s), counter })
+            else {
+                return stamp;
+            };
+            stamp = longer;
+            if !self.has_next.code(coder, elements.peek().is_some()) {
+                return stamp;
+            }
+        }
     }
 }

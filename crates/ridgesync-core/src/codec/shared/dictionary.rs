@@ -233,8 +233,8 @@ impl Dictionary {
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
         let created = Some(data.content.created)
-            .filter(|&created| created.0 != 0 && !find_write(CREATED, created).is_carried);
-        let has_all_names = created.is_some() || data.incarnation.0 == 0;
+            .filter(|&created| created != Stamp::ZERO && !find_write(CREATED, created).is_carried);
+        let has_all_names = created.is_some() || data.incarnation == Stamp::ZERO;
         let mut base =
             Base { created, has_all_names: has_all_names && !data.is_compressed, ..Base::default() };
         // The receiver may have a marker that the sender has removed since.
@@ -276,7 +276,7 @@ impl LaterBoard {
         later.task_balance = later.task_balance.wrapping_add(tallies.task_balance as i32);
         later.supply_balance = later.supply_balance.wrapping_add(tallies.supply_balance as i32);
         // A new incarnation removes fields without writing any, and a departure removes values.
-        later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
+        later.has_content |= operation.incarnation != Stamp::ZERO || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
             later.has_content = true;
             self.writes.entry(hash_write(key_hash, name, stamp)).or_default().is_carried = true;
@@ -343,5 +343,5 @@ fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(T
 
 #[inline]
 fn hash_write(key_hash: u64, name: &[u8], stamp: Stamp) -> u64 {
-    xxh3_64_with_seed(name, key_hash) ^ stamp.0.wrapping_mul(0x9e37_79b9_7f4a_7c15)
+    xxh3_64_with_seed(name, key_hash) ^ stamp.compute_hash().wrapping_mul(0x9e37_79b9_7f4a_7c15)
 }

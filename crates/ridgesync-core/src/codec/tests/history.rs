@@ -126,7 +126,7 @@ impl History {
     }
 
     fn commit(&mut self, device: &mut Device, writer: WriterId, now_s: u64, item_count: usize) {
-        let stamp = device.stamp.follow_at(now_s);
+        let stamp = device.stamp.successor().max(Stamp::from_seconds(now_s));
         let slots =
             device.boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
         let due = slots.filter(|(_, slot)| slot.is_due()).map(|(board, slot)| (board, slot.key()));

@@ -85,11 +85,11 @@ impl OriginModel {
     ) -> Result<Origin, DecodeError> {
         coder.set_column(Column::CreateStamps);
         let board = birth.board().unwrap_or(own_id);
-        if !self.has_created.code(coder, created.0 != 0) {
-            return Ok(Origin { board, created: Stamp(0), is_shared: false });
+        if !self.has_created.code(coder, created != Stamp::ZERO) {
+            return Ok(Origin { board, created: Stamp::ZERO, is_shared: false });
         }
         let class = classify_neighbors(neighbors);
-        let mut candidates = [Stamp(0); 3];
+        let mut candidates = [Stamp::ZERO; 3];
         for index in 0..candidates.len() {
             let candidate = match index {
                 0 => self.previous.map(|previous| (previous.board, previous.created, previous.is_shared)),
@@ -114,8 +114,10 @@ impl OriginModel {
                 return Ok(self.record_origin(Origin { board, created: stamp, is_shared: true }, is_recorded));
             }
         }
-        let batch = candidates.into_iter().skip(1).find(|stamp| stamp.0 != 0).unwrap_or(candidates[0]);
-        let is_in_batch = created.seconds().abs_diff(batch.seconds()) <= MAX_BATCH_INTERVAL_S;
+        let batch =
+            candidates.into_iter().skip(1).find(|stamp| *stamp != Stamp::ZERO).unwrap_or(candidates[0]);
+        let is_in_batch =
+            created.seconds().abs_diff(batch.seconds()) <= MAX_BATCH_INTERVAL_S && !created.has_tail();
         let created = if self.is_in_batch[class].code(coder, is_in_batch) {
             let seconds = self.batch_offsets[0].code_relative(coder, created.seconds(), batch.seconds());
             let counter =

@@ -3,6 +3,7 @@
 use super::times::{Interval, TimeHistogram};
 use crate::codec::entropy::numbers::{BitModel, UnaryModel, code_tree, get_width};
 use crate::codec::entropy::range_coder::Coder;
+use crate::codec::models::stamps::TailModel;
 use crate::{DecodeError, Stamp};
 
 /// An insertion is linear in the length of a list, so further stamps are not listed.
@@ -57,6 +58,7 @@ pub struct StampModel {
     roles: [RoleModel; ROLE_COUNT],
     /// By whether a listed stamp has the same second.
     counters: [UnaryModel<2>; 2],
+    tails: TailModel,
     is_in_domain: BitModel,
 }
 
@@ -105,14 +107,19 @@ impl StampModel {
         let (model, offset) = (&mut self.roles[role as usize], to_offset(stamp));
         let bounds = Interval { first: to_offset(lower), last: upper.map_or(i64::MAX, to_offset) };
         let mut bounds = bounds.intersection(Interval::DOMAIN);
-        let is_within_bounds = &mut model.is_within_bounds[usize::from(lower.0 != 0) + upper.iter().len()];
+        let is_within_bounds =
+            &mut model.is_within_bounds[usize::from(lower != Stamp::ZERO) + upper.iter().len()];
         let mut is_near = false;
         if bounds.length() == 0 || !is_within_bounds.code(coder, bounds.contains(offset)) {
             bounds = Interval::DOMAIN;
             if !self.is_in_domain.code(coder, bounds.contains(offset)) {
-                return Ok(Stamp(coder.code_raw_bits(stamp.0, 64)));
+                let seconds = coder.code_raw_bits(stamp.seconds(), 64 - Stamp::COUNTER_BITS);
+                let model = &mut self.counters[0];
+                return Ok(self
+                    .tails
+                    .code(coder, stamp, seconds, |coder, counter| model.code(coder, counter)));
             }
-        } else if bounds.length() >> NEAR_BITS > 0 && (upper.is_some() || lower.0 != 0) {
+        } else if bounds.length() >> NEAR_BITS > 0 && (upper.is_some() || lower != Stamp::ZERO) {
             // The neighbor is the upper bound if there is one.
             let get_interval = |min: i64, max: i64| match upper {
                 Some(_) => Interval { first: bounds.last - max, last: bounds.last - min },
@@ -162,8 +169,9 @@ impl StampModel {
         };
         let index = start + listed.partition_point(|&stamp| to_offset(stamp) < offset);
         let is_second_listed = list.get(index).is_some_and(|&stamp| to_offset(stamp) == offset);
-        let counter = self.counters[usize::from(is_second_listed)].code(coder, stamp.counter().into());
-        let stamp = Stamp::new((origin_s + offset) as u64, counter);
+        let (model, seconds) =
+            (&mut self.counters[usize::from(is_second_listed)], (origin_s + offset) as u64);
+        let stamp = self.tails.code(coder, stamp, seconds, |coder, counter| model.code(coder, counter));
         if list.len() < MAX_LIST_LENGTH {
             list.insert(index + list[index..].iter().take_while(|&&other| other < stamp).count(), stamp);
         }
