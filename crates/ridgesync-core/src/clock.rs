@@ -46,9 +46,9 @@ impl Clock {
 }
 
 impl Stamp {
-    /// The successor. A client's write skips it, since a write-back of the overwritten value can have it.
+    /// The stamp of a write-back, which is below each write that follows this one.
     pub(crate) fn get_write_back_stamp(self) -> Self {
-        self.successor()
+        self.follow_at(0)
     }
 }
 

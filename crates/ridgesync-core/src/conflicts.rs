@@ -134,7 +134,10 @@ impl<'a> ConflictRecord<'a> {
         let has_left = matches!(self.conflict, Conflict::EditAfterClose { .. }) && !self.slot.is_located();
         let winner = self.slot.parse().location().filter(|_| has_left);
         let stamp = winner.map_or_else(|| self.find_stamp(), |key| key.stamp);
-        [(format!("{:016x} {:x}", self.identity, stamp.0), true), (self.compute_id().to_string(), false)]
+        [
+            (format!("{:016x} {:x}", self.identity, stamp.to_bits()), true),
+            (self.compute_id().to_string(), false),
+        ]
     }
 }
 
@@ -151,7 +154,10 @@ impl Acceptances {
         let mut acceptances = Self::default();
         let parse_key = |key: &str| {
             let (identity, stamp) = key.split_once(' ')?;
-            Some((u64::from_str_radix(identity, 16).ok()?, Stamp(u64::from_str_radix(stamp, 16).ok()?)))
+            Some((
+                u64::from_str_radix(identity, 16).ok()?,
+                Stamp::from_bits(u64::from_str_radix(stamp, 16).ok()?),
+            ))
         };
         for (key, write_stamp) in boards.flat_map(BoardState::list_acceptances) {
             let (latest, stamp) = match (parse_key(key), key.parse()) {

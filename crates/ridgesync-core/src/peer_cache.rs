@@ -42,7 +42,7 @@ pub(crate) enum CacheKey {
 pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;
 
 /// In [`NameStamps`], marks a name that comes from a rename which may be written off.
-pub(crate) const UNKNOWN_STAMP: crate::Stamp = crate::Stamp(0);
+pub(crate) const UNKNOWN_STAMP: crate::Stamp = crate::Stamp::ZERO;
 
 /// The value of [`CacheKey::NameStamps`].
 pub(crate) fn load_name_stamps(store: &dyn StoreReader) -> NameStamps {

@@ -172,7 +172,7 @@ fn an_empty_board_that_was_left_keeps_no_cut_past_retention() {
     let measure_after_leaves = |leave_count| {
         let mut replica = open_replica(MemoryStore::new(), 0);
         let dots = (1..=DEVICE_COUNT).map(|device| Dot::new(WriterId::new(DeviceId(device), 1), 1));
-        let entries = dots.clone().map(|dot| Entry::new(dot, Stamp(1), Some(&[]), []));
+        let entries = dots.clone().map(|dot| Entry::new(dot, Stamp::from_bits(1), Some(&[]), []));
         ingest(&mut replica, Delivery::NeededEntries(entries.collect()), NOW);
         ingest(&mut replica, Delivery::Archived(dots.clone().collect()), NOW);
         let boards = [create_board(&mut replica)];
@@ -195,7 +195,7 @@ fn a_new_tablet_gets_a_cut_that_is_longer_than_a_link_window() {
         })
     };
     let writers = (1..=400).map(DeviceId).flat_map(list_runs);
-    let entries = writers.map(|writer| Entry::new(Dot::new(writer, 1), Stamp(1), Some(&[]), []));
+    let entries = writers.map(|writer| Entry::new(Dot::new(writer, 1), Stamp::from_bits(1), Some(&[]), []));
     ingest(&mut archive, Delivery::NeededEntries(entries.collect()), NOW);
     // The 40,000 nonces take 130 kB.
     let mut tablet = open_replica(MemoryStore::new(), 0);

@@ -78,7 +78,7 @@ pass_as_text!(BoardId, TransactionId, Cursor, HistoryCursor);
 pass_as_hash_map!(Fields: Value, FieldChanges: Option<Value>, Counters: i64);
 uniffi::custom_type!(DeviceId, u32, { remote, lower: |device| device.0, try_lift: |index| Ok(DeviceId(index)) });
 uniffi::custom_type!(Count, u64, { remote, lower: |count| count as u64, try_lift: |count| Ok(count.try_into()?) });
-uniffi::custom_type!(Stamp, u64, { remote, lower: |stamp| stamp.0, try_lift: |bits| Ok(Stamp(bits)) });
+uniffi::custom_type!(Stamp, u64, { remote, lower: |stamp| stamp.to_bits(), try_lift: |bits| Ok(Stamp::from_bits(bits)) });
 
 /// The value of a field.
 #[uniffi::remote(Enum)]

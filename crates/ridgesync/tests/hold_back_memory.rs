@@ -46,7 +46,7 @@ fn measure_usage(writer_count: u32, backlog_count: u32) -> Usage {
         |index| Dot::new(WriterId::new(DeviceId(1 + index % writer_count), 0), 1 + index / writer_count);
     let create_entry = |&index: &u32| {
         let dependency = index.checked_sub(1).map_or(own_dot, get_dot);
-        let stamp = Stamp(own_entry.stamp.0 + 1 + u64::from(index));
+        let stamp = Stamp::from_bits(own_entry.stamp.to_bits() + 1 + u64::from(index));
         Entry::new(get_dot(index), stamp, Some(&[dependency]), own_entry.as_ref().slices())
     };
     let create_delivery = |indexes: &[u32]| Delivery::Entries(indexes.iter().map(create_entry).collect());

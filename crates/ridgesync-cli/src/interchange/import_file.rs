@@ -135,7 +135,7 @@ impl RowSink for ImportFile {
                 let item = shorten_id(&item).into_owned();
                 let create = Operation::Create { board: BoardId::default(), item, fields, counters };
                 let slices = SizeLimits::new(is_oversized)
-                    .build_slices(&self.validation_boards, &[create], Stamp(1))
+                    .build_slices(&self.validation_boards, &[create], Stamp::from_bits(1))
                     .map_err(|error| anyhow!(error.to_string().replace("ops[0].", "")))?;
                 let slice_length = slices.iter().map(|(_, slice)| slice.len()).sum();
                 check_request_size(json.len(), value_count)?;

@@ -89,7 +89,7 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
             _ => Dot::new(dot.writer, dot.sequence.wrapping_add(1)),
         };
         seconds = seconds.wrapping_add_signed(reader.read_signed()?);
-        let stamp = Stamp(seconds << Stamp::COUNTER_BITS | reader.read_varint()?);
+        let stamp = Stamp::from_bits(seconds << Stamp::COUNTER_BITS | reader.read_varint()?);
         headers.push((dot, stamp, length_and_flag as usize >> 1));
     }
     let body_length = reader.remaining.len();

@@ -173,7 +173,7 @@ impl Stream {
             }) {
                 self.model = EntryModel::new(&self.context, None);
             }
-            let entry = entry.unwrap_or(EntryRef { dot: Dot::default(), stamp: Stamp(0), body: &[] });
+            let entry = entry.unwrap_or(EntryRef { dot: Dot::default(), stamp: Stamp::ZERO, body: &[] });
             let (start, start_position) = (frame.bodies.len(), coder.get_bit_position());
             let (dot, stamp) = self.model.code(coder, entry, &mut source, &mut frame.bodies)?;
             let header_bit_count = std::mem::take(&mut self.model.header_bit_count);
@@ -181,7 +181,7 @@ impl Stream {
                 coder.get_bit_position().saturating_sub(start_position + header_bit_count);
             let body = if C::IS_ENCODER { entry.body } else { &frame.bodies[start..] };
             if self.has_checksums {
-                let header = dot.writer.0 ^ u64::from(dot.sequence).rotate_left(48) ^ stamp.0;
+                let header = dot.writer.0 ^ u64::from(dot.sequence).rotate_left(48) ^ stamp.to_bits();
                 checksum = xxh3_64_with_seed(body, checksum ^ header);
             }
             content_length += body.len() + ELEMENT_OVERHEAD;

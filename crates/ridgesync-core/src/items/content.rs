@@ -56,7 +56,7 @@ impl<'a> Register<'a> {
     /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value.
     #[inline]
     pub(super) fn rank(&self) -> impl Ord + use<'a> {
-        let is_unmoved_value = self.address.stamp == Stamp(0) && self.value.is_some();
+        let is_unmoved_value = self.address.stamp == Stamp::ZERO && self.value.is_some();
         (self.stamp, self.address.stamp, is_unmoved_value, self.address.board, self.value)
     }
 }
@@ -159,15 +159,15 @@ impl<'a> Content<'a> {
     /// Whether the encoding needs [`Content::write_addresses`].
     #[inline]
     pub(super) fn has_addresses(&self) -> bool {
-        !self.absent.is_empty() || self.fields.iter().any(|field| field.arrival != Stamp(0))
+        !self.absent.is_empty() || self.fields.iter().any(|field| field.arrival != Stamp::ZERO)
     }
 
     /// Appends the arrivals of `fields`, and `absent`. Each address is relative to the one before, starting with `base`.
     #[inline]
     pub(super) fn write_addresses(&self, mut base: Address, output: &mut Vec<u8>) {
         for field in &self.fields {
-            let is_explicit = field.arrival != Stamp(0) && field.arrival != base.stamp;
-            output.push(u8::from(field.arrival != Stamp(0)) + u8::from(is_explicit));
+            let is_explicit = field.arrival != Stamp::ZERO && field.arrival != base.stamp;
+            output.push(u8::from(field.arrival != Stamp::ZERO) + u8::from(is_explicit));
             if is_explicit {
                 write_stamp(output, field.arrival, field.stamp);
                 base.stamp = field.arrival;
@@ -203,7 +203,7 @@ impl<'a> Content<'a> {
             if tag > 1 {
                 base.stamp = read_stamp(reader, field.stamp)?;
             }
-            field.arrival = if tag == 0 { Stamp(0) } else { base.stamp };
+            field.arrival = if tag == 0 { Stamp::ZERO } else { base.stamp };
         }
         let mut stamp = self.created;
         for _ in 0..reader.read_varint()? {

@@ -175,7 +175,7 @@ impl<'a> Draft<'a> {
     /// The source half of the move to `board` of a new task, whose create writes `stamp` there.
     pub fn to_first_departure(&self, board: BoardId, stamp: Stamp) -> Effect<'a> {
         let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
-        let address = Address { stamp: Stamp(0), board };
+        let address = Address { stamp: Stamp::ZERO, board };
         let absent = fields.map(|field| AbsentField { name: field.name, stamp, address }).collect();
         Effect::MoveOut { to: board, content: Content { absent, ..Content::default() } }
     }

@@ -21,9 +21,10 @@ pub(super) const FINAL_DELETE_FIELD: &[u8] = b"\0final_delete";
 pub(super) const EXPIRED_BOARD: BoardId = BoardId(0);
 
 impl StampedField<'_> {
-    /// The lowest address that beats this value. The copy in any move that beats the delete has a higher one.
-    fn to_expired_address(self) -> Address {
-        Address { stamp: Stamp(self.arrival.0.saturating_add(1)), board: EXPIRED_BOARD }
+    /// An address that beats this value. The copy in any move that beats the delete at `deleted` has a higher one.
+    fn to_expired_address(self, deleted: Stamp) -> Address {
+        let is_adjacent = self.arrival < deleted && deleted < self.arrival.successor();
+        Address { stamp: if is_adjacent { deleted } else { self.arrival.successor() }, board: EXPIRED_BOARD }
     }
 }
 
@@ -41,16 +42,20 @@ impl<'a> Content<'a> {
     /// later tombstones are ordinary ones.
     pub(super) fn convert_expiry_tombstones(&self, board: BoardId) -> impl Iterator<Item = Register<'a>> {
         let delete_stamp =
-            self.find_final_delete().filter(|field| field.arrival == Stamp(0)).map(|field| field.stamp);
+            self.find_final_delete().filter(|field| field.arrival == Stamp::ZERO).map(|field| field.stamp);
         self.registers(board).map(move |register| {
             let is_from_expiry = delete_stamp.is_some_and(|stamp| register.stamp >= stamp)
-                && (register.value, register.address.stamp) == (Some(ValueRef::Null), Stamp(0))
+                && (register.value, register.address.stamp) == (Some(ValueRef::Null), Stamp::ZERO)
                 && !is_version_marker(register.name);
             if !is_from_expiry {
                 return register;
             }
             let value = register.value.filter(|_| register.name == FINAL_DELETE_FIELD);
-            Register { address: Address { stamp: Stamp(1), board: EXPIRED_BOARD }, value, ..register }
+            Register {
+                address: Address { stamp: Stamp::from_bits(1), board: EXPIRED_BOARD },
+                value,
+                ..register
+            }
         })
     }
 
@@ -69,7 +74,7 @@ impl SlotData<'_> {
                 .content
                 .fields
                 .iter()
-                .any(|field| field.value == ValueRef::Null && field.arrival != Stamp(0))
+                .any(|field| field.value == ValueRef::Null && field.arrival != Stamp::ZERO)
     }
 
     /// Whether the winning key is a move that a device of release 0.4 would overrule. A repair prevents that.
@@ -88,7 +93,7 @@ impl Slot {
             return None;
         }
         let data = self.parse();
-        data.location().filter(|key| key.board.is_none() && key.stamp < horizon)?;
+        let delete = data.location().filter(|key| key.board.is_none() && key.stamp < horizon)?;
         let values = data.content.fields.iter().filter(|field| field.value != ValueRef::Null);
         values.clone().map(|field| field.stamp).max().filter(|latest| *latest < horizon)?;
         let mut content = Content { created: data.content.created, ..Content::default() };
@@ -97,7 +102,7 @@ impl Slot {
             content.push(Register {
                 name: field.name,
                 stamp: field.stamp,
-                address: field.to_expired_address(),
+                address: field.to_expired_address(delete.stamp),
                 value,
             });
         }

@@ -23,19 +23,20 @@ impl OperationFacts {
     #[inline]
     pub(super) fn write(&self, output: &mut Vec<u8>) {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
-        let has_ended_move = self.ended_move != Stamp(0);
+        let has_ended_move = self.ended_move != Stamp::ZERO;
         output.push(
             FACTS_KIND | get_flag(self.has_suffix, HAS_SUFFIX) | get_flag(has_ended_move, HAS_ENDED_MOVE),
         );
         if has_ended_move {
-            write_stamp(output, self.ended_move, Stamp(0));
+            write_stamp(output, self.ended_move, Stamp::ZERO);
         }
     }
 
     /// Reads the facts whose first byte was `head`.
     #[inline(always)]
     pub(super) fn read(head: u8, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let ended_move = if head & HAS_ENDED_MOVE == 0 { Stamp(0) } else { read_stamp(reader, Stamp(0))? };
+        let ended_move =
+            if head & HAS_ENDED_MOVE == 0 { Stamp::ZERO } else { read_stamp(reader, Stamp::ZERO)? };
         Ok(Self { has_suffix: head & HAS_SUFFIX != 0, ended_move })
     }
 }

@@ -195,11 +195,11 @@ impl SlotData<'_> {
     pub(super) fn write_values(&self, output: &mut Vec<u8>) {
         for field in self.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
             output.push(0);
-            Field { name: field.name, value: field.value }.write(Stamp(0), output);
+            Field { name: field.name, value: field.value }.write(Stamp::ZERO, output);
         }
         for counter in &self.counters {
             output.push(1);
-            Amount { name: counter.name, value: counter.value() }.write(Stamp(0), output);
+            Amount { name: counter.name, value: counter.value() }.write(Stamp::ZERO, output);
         }
     }
 

@@ -275,7 +275,7 @@ impl<'a> SlotData<'a> {
                 *current = location;
             } else if current.is_settled
                 && !location.is_settled
-                && (location.stamp >= current.stamp || location.stamp == Stamp(0))
+                && (location.stamp >= current.stamp || location.stamp == Stamp::ZERO)
             {
                 (current.is_settled, has_changed) = (false, true);
             }

@@ -67,11 +67,11 @@ impl<'a> SlotData<'a> {
     }
 
     fn is_below(&self, Minimum { target, stamp, source }: Minimum<'_>) -> bool {
-        let version = match target {
-            Target::Location => self.location().map(|key| key.stamp),
-            Target::Field(name) => self.content.get_stamp(name),
+        let is_reached = match target {
+            Target::Location => self.location().is_some_and(|key| key.stamp > stamp.predecessor()),
+            Target::Field(name) => self.content.get_stamp(name) >= Some(stamp),
         };
-        version < Some(stamp) && self.content.get_stamp(&format_name(UNRELATED_PREFIX, source)).is_none()
+        !is_reached && self.content.get_stamp(&format_name(UNRELATED_PREFIX, source)).is_none()
     }
 
     /// The minimum versions that this copy lacks, if the slot `other` on `source` belongs to the same task.
@@ -82,7 +82,7 @@ impl<'a> SlotData<'a> {
         let get_rank = |slot: &SlotData<'_>| slot.location().map(|key| key.rank());
         // Any later arrival reaches this minimum, so equal stamps need no tie-break by board.
         let location = (get_rank(self).filter(|own| Some(*own) < get_rank(other)))
-            .map(|(stamp, _)| (Target::Location, Stamp(stamp.0.saturating_add(1))));
+            .map(|(stamp, _)| (Target::Location, stamp.successor()));
         // A repair has brought the fields of a task with a birth up to date.
         let fields = other
             .list_client_fields()
@@ -104,7 +104,7 @@ impl<'a> SlotData<'a> {
         let absent = named.iter().map(|(name, minimum)| AbsentField {
             name,
             stamp: minimum.stamp,
-            address: Address { stamp: Stamp(0), board: minimum.source },
+            address: Address { stamp: Stamp::ZERO, board: minimum.source },
         });
         self.encode_repair(Content { absent: absent.collect(), ..Content::default() })
     }

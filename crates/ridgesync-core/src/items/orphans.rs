@@ -15,7 +15,7 @@ use super::{
 use crate::{BoardId, Stamp};
 
 /// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
-const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp(1);
+const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
 
 /// Calls `visit` with each slot of `boards` that has changed since `earlier`.
 pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: impl FnMut(BoardId, &Slot)) {
@@ -132,17 +132,17 @@ fn find_only_task<'a>(
     }
     let scope = RepairScope::new(boards, [board].into_iter(), orphan.key());
     let own_slots =
-        scope.slots().iter().map(|(_, slot)| slot).filter(|slot| slot.content.created != Stamp(0));
+        scope.slots().iter().map(|(_, slot)| slot).filter(|slot| slot.content.created != Stamp::ZERO);
     // The id alone is not enough to delete or move a task.
     let created = own_slots
         .clone()
         .map(|slot| slot.content.created)
         .max()
-        .or(orphan.has_only_edits().then_some(Stamp(0)))?;
+        .or(orphan.has_only_edits().then_some(Stamp::ZERO))?;
     // Of several creates with one stamp, the values of a later move can fit only one.
     let log = SharedLog::new(log, orphan.incarnation);
     let origin = (log.find_only_origin(created))
-        .or_else(|| log.find_only_task(orphan.location()?.board?, Stamp(u64::MAX)))?;
+        .or_else(|| log.find_only_task(orphan.location()?.board?, Stamp::MAX))?;
     let (other_board, copy) = find_copy(boards, origin, orphan.key())?;
     let is_same_task =
         copy.counters.is_empty() && !own_slots.clone().any(|slot| copy.differs_in_create(slot));
@@ -157,7 +157,7 @@ impl SlotData<'_> {
     /// The encoded repair that gives another slot the winning key of this one, and a key that leads to its `board`.
     fn encode_link(&self, board: BoardId) -> Vec<u8> {
         let mut link = SlotData::default();
-        link.merge_locations(&[Location::new(Some(board), Stamp(0))]);
+        link.merge_locations(&[Location::new(Some(board), Stamp::ZERO)]);
         link.merge_locations(self.location().map(|key| Location::new(key.board, key.stamp)).as_slice());
         self.encode_repair_with_keys(Content::default(), link.locations)
     }

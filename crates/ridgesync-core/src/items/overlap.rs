@@ -8,7 +8,7 @@ use foldhash::HashMap;
 
 use super::{BoardMap, Difference, SlotDifference, StampedField, coalesce_entries, parse_slice};
 use crate::varint::Reader;
-use crate::{BoardId, Entry, Stamp};
+use crate::{BoardId, Entry};
 
 /// The net effect of the entries that a device shows although a difference includes them.
 #[derive(Default)]
@@ -37,7 +37,7 @@ impl Overlap {
                 data.content.fields.extend(slot.content.absent.iter().filter_map(|field| {
                     let value = *values.get(&(slot.key(), field.name, field.stamp))?;
                     // A value replaces an absent field only if it has arrived later than that has left.
-                    let arrival = Stamp(field.address.stamp.0.saturating_add(1));
+                    let arrival = field.address.stamp.successor();
                     Some(StampedField { arrival, ..StampedField::new(field.name, field.stamp, value) })
                 }));
                 reversed.write(*board, &mut reversal);

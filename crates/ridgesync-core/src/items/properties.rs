@@ -141,7 +141,7 @@ fn build_slice<'a>(
     SliceOperation {
         item: PROPERTIES_ID,
         birth: Birth::Unknown,
-        incarnation: Stamp(0),
+        incarnation: Stamp::ZERO,
         stated_count: None,
         time,
         facts: None,

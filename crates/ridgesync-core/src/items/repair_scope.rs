@@ -159,7 +159,7 @@ impl<'a> RepairScope<'a> {
             }
             // A deleted task's values stay on their boards. A later move must lead back to each of them.
             if winner.board.is_none() {
-                joined.merge_locations(&[Location::new(Some(board), Stamp(0))]);
+                joined.merge_locations(&[Location::new(Some(board), Stamp::ZERO)]);
             }
         }
         for key in self.list_lost_keys(winner, |board| targets.contains(board)) {
@@ -182,7 +182,7 @@ impl<'a> RepairScope<'a> {
         // Devices of release 0.4 overrule a move unless `created` is above each expired delete.
         let final_deletes = slots.clone().filter_map(|(_, slot)| slot.content.find_final_delete());
         if let Some(stamp) = final_deletes.map(|field| field.stamp).max().filter(|stamp| *stamp >= created) {
-            content.created = Stamp(stamp.max(winner.stamp).0.saturating_add(1));
+            content.created = stamp.max(winner.stamp).successor();
         }
         let mut registers: Vec<_> = slots.flat_map(|(board, slot)| list_fields(*board, slot)).collect();
         registers
@@ -199,10 +199,9 @@ impl<'a> RepairScope<'a> {
                 available.map(|copy| copy.address).filter(|source| source.board != address.board).max();
             let is_stranded = !is_delivered && source.is_some();
             // A value can have arrived under a written-off key above the winner. Only a higher address removes it there.
-            let address = source.filter(|source| *source > address).map_or(address, |source| Address {
-                stamp: Stamp(source.stamp.0.saturating_add(1)),
-                ..address
-            });
+            let address = source
+                .filter(|source| *source > address)
+                .map_or(address, |source| Address { stamp: source.stamp.successor(), ..address });
             let is_carried = is_stranded && carried_length < MAX_CARRIED_LENGTH;
             if is_carried {
                 carried_length += measure_register(&Register { value, ..latest });

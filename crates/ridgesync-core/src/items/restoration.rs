@@ -118,7 +118,7 @@ pub(crate) fn may_have_unmarked_substitute(slot: &Slot, earlier: Option<&Slot>) 
     slot.is_located()
         && slot.parse().list_client_fields().any(|field| {
             field.value == Some(ValueRef::Null)
-                && field.stamp.counter() > 0
+                && (field.stamp.counter() > 0 || field.stamp.has_tail())
                 && earlier.is_none_or(|slot| slot.parse().content.get_stamp(field.name) != Some(field.stamp))
         })
 }
@@ -133,13 +133,13 @@ fn find_unmarked_substitute<'a>(
     let [Field { name, value: ValueRef::Null }] = fields[..] else { return None };
     // A client's operation has a time only in a request, or in an entry whose stamp is ahead of that time.
     logged.operation.time.filter(|time| !logged.has_request && time.wall_s >= logged.entry.1.seconds())?;
-    let lost = (name, Stamp(logged.stamp.0.checked_sub(1)?));
+    let lost = (name, logged.stamp.predecessor());
     let mut contents = log.iter().filter_map(|other| other.operation.effect.content());
     let is_listed =
         contents.any(|content| content.absent.iter().any(|field| (field.name, field.stamp) == lost));
     let is_write_back = log.iter().any(|other| {
         other.has_request
-            && other.stamp.get_write_back_stamp() == logged.stamp
+            && other.stamp == logged.stamp.predecessor()
             && other.entry.0.writer.device() == logged.entry.0.writer.device()
     });
     (is_listed && !is_write_back).then_some(name)
@@ -231,7 +231,7 @@ fn find_overruled_move<'a>(
     let data = slot.parse();
     let delete = data.location().filter(|winner| winner.board.is_none())?;
     let arrival = data.locations.iter().find(|key| key.board == Some(board))?;
-    if arrival.stamp.0.saturating_add(1) != delete.stamp.0 {
+    if arrival.stamp.to_bits().saturating_add(1) != delete.stamp.to_bits() {
         return None;
     }
     let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
@@ -255,7 +255,7 @@ fn restore_values(
     let winner = Location::find_winning_address(&slot.locations);
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
     let is_key_shared = slot.birth == Birth::Unknown
-        && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp(0)).is_none();
+        && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp::ZERO).is_none();
     // The values of two tasks from one transaction have equal stamps.
     let connected = select_connected(log.iter().filter(|_| is_key_shared), board, slot.birth);
     let connected_values = BTreeSet::from_iter(
@@ -280,7 +280,7 @@ fn restore_values(
             continue;
         }
         // An earlier version may be that of another item without a birth.
-        let min_stamp = if is_key_shared { register.stamp } else { Stamp(0) };
+        let min_stamp = if is_key_shared { register.stamp } else { Stamp::ZERO };
         let candidates = (versions.get(register.name).into_iter().flatten())
             .filter(|version| (min_stamp..=register.stamp).contains(&version.field.stamp));
         let get_class = |version: &Version<'_>| (version.field.stamp, version.is_original);
@@ -311,7 +311,7 @@ fn restore_values(
         let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
         // With an arrival above the winning key, the next move might not take the value along.
         if restored.rank() <= register.rank() {
-            restored.stamp = Stamp(register.stamp.0.saturating_add(1));
+            restored.stamp = register.stamp.successor();
         }
         has_substitute |= latest_stamp != Some(register.stamp) && !is_reserved;
         length += measure_register(&restored);
@@ -339,7 +339,7 @@ fn collect_versions<'a>(
 ) -> BTreeMap<&'a [u8], Vec<Version<'a>>> {
     let contents = log.iter().filter_map(|logged| logged.operation.effect.content());
     let expiries: Vec<_> = contents
-        .filter(|content| content.find_final_delete().is_some_and(|field| field.arrival == Stamp(0)))
+        .filter(|content| content.find_final_delete().is_some_and(|field| field.arrival == Stamp::ZERO))
         .collect();
     // Any other tombstone without an original is a substitute, or comes from an expiry of release 0.4.
     let is_inherited = |field: StampedField<'_>| {
@@ -433,7 +433,7 @@ mod tests {
     #[test]
     fn a_value_that_a_move_of_an_earlier_release_left_behind_replaces_a_written_off_one() {
         let [source, lost, destination] = [1, 2, 3].map(BoardId);
-        let [created, departed, arrived] = [1, 2, 3].map(|time_s| Stamp(time_s << 24));
+        let [created, departed, arrived] = [1, 2, 3].map(|time_s| Stamp::from_bits(time_s << 24));
         let mut boards: BoardMap =
             [source, destination].into_iter().map(|board| (board, BoardState::default())).collect();
         let fields = smallvec![Field { name: b"crew", value: ValueRef::Int(7) }];
@@ -464,7 +464,7 @@ mod tests {
             SliceOperation {
                 item: b"task",
                 birth: Birth::Unknown,
-                incarnation: Stamp(0),
+                incarnation: Stamp::ZERO,
                 stated_count,
                 time: None,
                 facts: None,
@@ -482,7 +482,7 @@ mod tests {
         for (board, slice) in
             build_restoration(&boards, (destination, log[0].operation.key()), &log, false).slices
         {
-            boards[&board].apply_slice(board, Stamp(4 << 24), &slice);
+            boards[&board].apply_slice(board, Stamp::from_bits(4 << 24), &slice);
         }
         let item = boards[&destination].get_item(destination, "task").expect("the task is still pending");
         assert_eq!(item.fields["crew"], 7i64.into());

@@ -129,7 +129,7 @@ impl<'a> SliceOperation<'a> {
             Effect::Delete { is_supply } => 4 + u8::from(is_supply),
             Effect::Repair { .. } => 6,
         };
-        let incarnation = (self.incarnation.0 != 0).then_some(self.incarnation.0);
+        let incarnation = (self.incarnation != Stamp::ZERO).then_some(self.incarnation.to_bits());
         let has_extension = match &self.effect {
             Effect::Create { deltas, .. } => !deltas.is_empty(),
             effect => effect.content().is_some_and(Content::has_addresses),
@@ -153,12 +153,12 @@ impl<'a> SliceOperation<'a> {
         }
         match &self.effect {
             Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
-                write_list(output, fields, Stamp(0));
-                write_list(output, amounts, Stamp(0));
+                write_list(output, fields, Stamp::ZERO);
+                write_list(output, amounts, Stamp::ZERO);
             }
             Effect::MoveOut { to, .. } => output.extend_from_slice(&to.0.to_le_bytes()),
             Effect::MoveIn { content } | Effect::Repair { content, .. } => {
-                write_stamp(output, content.created, Stamp(0));
+                write_stamp(output, content.created, Stamp::ZERO);
                 write_list(output, &content.fields, content.created);
                 if let Effect::Repair { locations, .. } = &self.effect {
                     write_list(output, locations, content.created);
@@ -168,7 +168,7 @@ impl<'a> SliceOperation<'a> {
         }
         if has_extension {
             if let Effect::Create { deltas, .. } = &self.effect {
-                write_list(output, deltas, Stamp(0));
+                write_list(output, deltas, Stamp::ZERO);
             } else if let Some(content) = self.effect.content() {
                 content.write_addresses(self.effect.get_base_address(), output);
             }
@@ -180,7 +180,7 @@ impl<'a> SliceOperation<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let OperationHeader { head, item, birth, incarnation, stated_count, time, facts } =
             OperationHeader::read(reader)?;
-        let zero = Stamp(0);
+        let zero = Stamp::ZERO;
         let read_content = |reader: &mut Reader<'a>| {
             let created = read_stamp(reader, zero)?;
             Ok(Content { created, fields: read_list(reader, created)?, absent: SmallVec::new() })
@@ -252,7 +252,8 @@ impl<'a> OperationHeader<'a> {
         }
         let item = reader.read_prefixed()?;
         let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
-        let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
+        let incarnation =
+            Stamp::from_bits(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
         let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
         let mut time = None;
         if head & HAS_TIME != 0 {
@@ -340,7 +341,7 @@ impl<'a> Effect<'a> {
     #[inline]
     fn get_base_address(&self) -> Address {
         match self {
-            Self::MoveOut { to, .. } => Address { stamp: Stamp(0), board: *to },
+            Self::MoveOut { to, .. } => Address { stamp: Stamp::ZERO, board: *to },
             Self::Repair { locations, .. } => Location::find_winning_address(locations),
             _ => Address::default(),
         }

@@ -280,8 +280,8 @@ impl<'a> SlotData<'a> {
         write_signed(buffer, self.tallies.task_balance);
         write_signed(buffer, self.tallies.supply_balance);
         let created = self.content.created;
-        write_varint(buffer, self.incarnation.0);
-        write_stamp(buffer, created, Stamp(0));
+        write_varint(buffer, self.incarnation.to_bits());
+        write_stamp(buffer, created, Stamp::ZERO);
         write_list(buffer, &self.content.fields, created);
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
@@ -302,8 +302,8 @@ impl<'a> SlotData<'a> {
     pub(super) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
         let (flags, key, tallies) = read_head(reader)?;
         (self.id, self.birth, self.is_due, self.tallies) = (key.id, key.birth, flags & IS_DUE != 0, tallies);
-        self.incarnation = Stamp(reader.read_varint()?);
-        let created = read_stamp(reader, Stamp(0))?;
+        self.incarnation = Stamp::from_bits(reader.read_varint()?);
+        let created = read_stamp(reader, Stamp::ZERO)?;
         self.content.created = created;
         read_list_into(reader, created, &mut self.content.fields)?;
         read_list_into(reader, created, &mut self.locations)?;

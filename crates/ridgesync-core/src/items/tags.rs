@@ -73,7 +73,7 @@ impl Slot {
             Birth::Supply { generation } => (1, board.0, u64::from(generation)),
             Birth::Unknown => {
                 let data = self.parse();
-                (2, data.incarnation.0, data.content.created.0)
+                (2, data.incarnation.to_bits(), data.content.created.to_bits())
             }
         };
         format!("{:016x}", compute_hash(&(key.id, origin)))

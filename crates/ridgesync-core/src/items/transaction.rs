@@ -278,7 +278,7 @@ impl<'a> Transaction<'a> {
                 }
             };
             let has_incarnation = key.birth == Birth::Unknown && !matches!(effect, Effect::Delete { .. });
-            let incarnation = if has_incarnation { draft.incarnation } else { Stamp(0) };
+            let incarnation = if has_incarnation { draft.incarnation } else { Stamp::ZERO };
             let left_slot = item.source.filter(|(source, _)| *source == board && item.board != Some(board));
             let facts = Some(OperationFacts {
                 has_suffix: item.source.is_some_and(|(_, slot)| slot.has_suffix()),
@@ -340,7 +340,7 @@ impl<'a> Transaction<'a> {
     /// unless it must follow a later one.
     fn choose_time(&self, item: &OpenItem<'a>) -> Option<WriteTime> {
         let wall_s = Some(self.wall_s).filter(|wall_s| *wall_s < self.stamp.seconds())?;
-        let overwritten = item.source.map_or(Stamp(0), |(source, slot)| {
+        let overwritten = item.source.map_or(Stamp::ZERO, |(source, slot)| {
             let data = slot.parse();
             let is_staying = item.board == Some(source);
             let has_moved = data.locations.iter().any(|key| key.stamp != data.content.created);
@@ -348,7 +348,7 @@ impl<'a> Transaction<'a> {
             let bound = if has_moved && item.draft.kind() == ItemKind::Task {
                 (self.get_bound)(data.key())
             } else {
-                Stamp(0)
+                Stamp::ZERO
             };
             let fields =
                 data.content.registers(source).filter(|field| !is_staying || item.draft.writes(field.name));

@@ -82,7 +82,7 @@ pub(super) fn holds_other_item(
         || !other_data.counters.is_empty()
         || boards[&destination].get_slot_by_key(other_data.get_successor_key(destination)).is_some()
         || task.content.get_stamp(&format_name(UNRELATED_PREFIX, destination)).is_some()
-        || (other_data.content.created != Stamp(0) && task.differs_in_create(&other_data))
+        || (other_data.content.created != Stamp::ZERO && task.differs_in_create(&other_data))
         || (task.has_create(source) && other_data.has_create(destination))
     {
         return true;
@@ -104,7 +104,7 @@ pub(super) fn holds_other_item(
         own.get_slot(source).is_some()
             && linked.all(|board| board != destination && own.get_slot(board).is_some())
     };
-    let mut slots = path.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
+    let mut slots = path.slots().iter().filter(|(_, slot)| slot.content.created != Stamp::ZERO);
     slots.any(|(_, slot)| task.differs_in_create(slot))
         || (other_data.location().is_some() && origins.len() > 1 && origins.iter().any(is_other_origin))
 }
@@ -118,7 +118,7 @@ impl SlotData<'_> {
     /// Marks this slot on `board` if the task without a birth that arrives with `incarnation` and `content` is another item.
     #[inline]
     pub(super) fn mark_merge(&mut self, board: BoardId, incarnation: Stamp, content: &Content<'_>) {
-        if self.birth != Birth::Unknown || self.content.created.min(content.created) == Stamp(0) {
+        if self.birth != Birth::Unknown || self.content.created.min(content.created) == Stamp::ZERO {
             return;
         }
         if incarnation == self.incarnation && self.content.contradicts_create(content) {

@@ -16,7 +16,7 @@ use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, WriterId};
 /// The most entries that one commit reads, and the most ids that are remembered.
 const MAX_SCANNED_COUNT: usize = 4_096;
 
-const UNBOUNDED: Stamp = Stamp(u64::MAX);
+const UNBOUNDED: Stamp = Stamp::MAX;
 
 /// Upper bounds on the stamps that the causal past of a commit has written to a task, and that the task's slot lacks.
 #[derive(Debug, Default)]

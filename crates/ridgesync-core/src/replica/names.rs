@@ -32,7 +32,7 @@ impl<S: Store> Replica<S> {
             let unconfirmed = self.state.active.difference(&load_stamped_boards(&self.store));
             for (board, name) in names.iter().filter(|(board, _)| unconfirmed.contains(*board)) {
                 let is_shown = self.state.names.get(board).is_some_and(|shown| **shown == **name);
-                if self.state.get_label(*board).name_stamp != Stamp(0) && !is_shown {
+                if self.state.get_label(*board).name_stamp != Stamp::ZERO && !is_shown {
                     self.replace_first_name(*board, name.clone())?;
                 }
             }
@@ -147,9 +147,9 @@ impl<S: Store> Replica<S> {
             .state
             .names
             .get(&board)
-            .filter(|_| label.name_stamp != Stamp(0))
+            .filter(|_| label.name_stamp != Stamp::ZERO)
             .map(|name| name.to_string());
-        self.record_label(board, BoardLabel { name_stamp: Stamp(0), ..label }, Some(name))?;
+        self.record_label(board, BoardLabel { name_stamp: Stamp::ZERO, ..label }, Some(name))?;
         self.record_label(board, label, renamed)
     }
 

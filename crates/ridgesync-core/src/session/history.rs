@@ -381,7 +381,7 @@ mod tests {
             let boards = (0..4).filter(|board| board_mask >> board & 1 == 1);
             entries.push(Entry::new(
                 Dot::new(WriterId(writer), count as u32 + 1),
-                Stamp(index as u64),
+                Stamp::from_bits(index as u64),
                 Some(&Vec::from_iter(request.into_iter().chain(dependency))),
                 boards.map(|board| (BoardId(board), &operations[..])),
             ));

@@ -113,7 +113,7 @@ fn a_later_move_beats_a_delete_that_release_0_4_has_expired() {
         let (mut network, stamp) = create_network_with_final_delete();
         network.commit(LATE, &[move_task(Y, "t", board)]);
         if is_overruled {
-            let keys = [(None, Stamp(stamp.0 + 1)), (Some(X), Stamp(0)), (Some(Y), stamp)];
+            let keys = [(None, stamp.successor()), (Some(X), Stamp::ZERO), (Some(Y), stamp)];
             let locations = keys.map(|(board, stamp)| Location::new(board, stamp));
             network.apply_entries(CURRENT, network.log.len() - 1);
             network.append_entry(CURRENT, encode_repair(&network, &[X, Y], &[], &locations));
@@ -139,7 +139,7 @@ fn a_tablet_withholds_a_late_copy_whose_values_release_0_4_has_expired() {
 #[test]
 fn a_client_delete_just_above_a_move_is_not_taken_for_one_of_release_0_4() {
     let (mut network, stamp) = create_network_with_final_delete();
-    assert_eq!(network.try_commit(LATE, &[delete_item(Y, "t")]).unwrap(), Stamp(stamp.0 + 1));
+    assert_eq!(network.try_commit(LATE, &[delete_item(Y, "t")]).unwrap(), stamp.successor());
     network.apply_entries(ARCHIVE, network.log.len() - 1);
     network.deliver_until_converged();
     assert_eq!(network.find_copies("t").len(), 0);
@@ -181,10 +181,7 @@ fn a_delete_expires_only_before_the_horizon() {
     network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
     let stamp = network.commit(0, &[delete_item(X, "t")]);
     let slot = network.devices[0].boards[&X].slots().next().unwrap();
-    assert_eq!(
-        [stamp, Stamp(stamp.0 + 1)].map(|horizon| slot.build_expiry(horizon).is_some()),
-        [false, true]
-    );
+    assert_eq!([stamp, stamp.successor()].map(|horizon| slot.build_expiry(horizon).is_some()), [false, true]);
 }
 
 #[test]

@@ -71,7 +71,7 @@ proptest! {
         for (board, slice) in network.log.iter().flat_map(|entry| &entry.slices) {
             let slice = damage_bytes(slice, &edits);
             let mut state = network.devices[0].boards[board].clone();
-            state.apply_slice(*board, Stamp(u64::MAX), &slice);
+            state.apply_slice(*board, Stamp::MAX, &slice);
             if validate_slice(&slice).is_ok() {
                 prop_assert_eq!(encode_again(&slice), slice);
                 prop_assert_eq!(BoardState::from_bytes(&state.to_bytes()).unwrap(), state);

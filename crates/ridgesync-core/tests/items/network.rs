@@ -66,7 +66,7 @@ impl Network {
             has_complete_log: false,
             is_archive: false,
             task_index: TaskIndex::new(false),
-            last_stamp: Stamp(0),
+            last_stamp: Stamp::ZERO,
             searched_count: 0,
             examined_boards: BoardMap::new(),
         });
@@ -214,7 +214,7 @@ impl Network {
         let mut slices = Slices::new();
         for (&board, state) in &self.devices[archive].boards {
             let mut slice = Vec::new();
-            for operation in state.slots().filter_map(|slot| slot.build_expiry(Stamp(u64::MAX))) {
+            for operation in state.slots().filter_map(|slot| slot.build_expiry(Stamp::MAX)) {
                 operation.write(&mut slice);
             }
             slices.extend((!slice.is_empty()).then_some((board, slice)));
@@ -373,7 +373,7 @@ impl Network {
 
     fn next_stamp(&self, device: usize) -> Stamp {
         let device = &self.devices[device];
-        Stamp::from_seconds(device.time_s).max(Stamp(device.last_stamp.0 + 1))
+        Stamp::from_seconds(device.time_s).max(device.last_stamp.successor())
     }
 
     pub fn append_entry(&mut self, device: usize, slices: Slices) {

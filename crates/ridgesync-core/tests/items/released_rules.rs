@@ -16,7 +16,7 @@ pub fn downgrade_slices(slices: Slices) -> Slices {
             match &mut operation.effect {
                 Effect::MoveOut { content, .. } => *content = Content::default(),
                 Effect::MoveIn { content } => {
-                    content.fields.iter_mut().for_each(|field| field.arrival = Stamp(0))
+                    content.fields.iter_mut().for_each(|field| field.arrival = Stamp::ZERO)
                 }
                 _ => {}
             }
@@ -50,7 +50,7 @@ pub fn build_released_repair(boards: &BoardMap) -> Slices {
     SliceOperation {
         item: key.id,
         birth: key.birth,
-        incarnation: Stamp(0),
+        incarnation: Stamp::ZERO,
         stated_count: None,
         time: None,
         facts: None,

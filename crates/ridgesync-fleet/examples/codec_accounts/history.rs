@@ -131,7 +131,7 @@ fn commit_alone(
     mut boards: BoardMap,
     period_s: std::ops::Range<f64>,
 ) -> Vec<Entry> {
-    let (mut entries, mut stamp) = (Vec::new(), Stamp(0));
+    let (mut entries, mut stamp) = (Vec::new(), Stamp::ZERO);
     for event in scenario.events.iter().filter(|event| period_s.contains(&event.at)) {
         if let EventKind::Transaction { device: author, operations } = &event.kind
             && *author == device
@@ -141,7 +141,7 @@ fn commit_alone(
             let resolved = resolve_picks_on_boards(operations, &boards, &initial.board_ids);
             let operations: Vec<_> =
                 resolved.iter().map(|resolved| resolved.to_core(&initial.board_ids)).collect();
-            stamp = Stamp::from_seconds(START_WALL_S + event.at as u64).max(Stamp(stamp.0 + 1));
+            stamp = Stamp::from_seconds(START_WALL_S + event.at as u64).max(stamp.successor());
             if let Ok(slices) = build_slices(&boards, &operations, stamp) {
                 append_entry(&mut entries, &mut boards, (DeviceId(device as u32), stamp), &slices);
             }

@@ -168,7 +168,7 @@ impl ConnectedFleet {
         let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
         self.dependencies
             .list_parents(device)
-            .map(|(_, stamp)| Stamp(stamp.0 + 1))
+            .map(|(_, stamp)| stamp.successor())
             .fold(wall_stamp, Stamp::max)
     }
 

@@ -128,9 +128,10 @@ mod tests {
         for entry in 1..1500 {
             let [author, readers @ ..] = [(); 4].map(|()| random.random_range(0..DEVICE_COUNT));
             let expected: Vec<usize> = devices[author].list_parents().collect();
-            let actual: Vec<_> = tracker.list_parents(author).map(|(_, stamp)| stamp.0 as usize).collect();
+            let actual: Vec<_> =
+                tracker.list_parents(author).map(|(_, stamp)| stamp.to_bits() as usize).collect();
             assert_eq!(actual, expected, "parents of entry {entry}");
-            tracker.record_entry(author, Dot::default(), Stamp(entry as u64), readers.into_iter());
+            tracker.record_entry(author, Dot::default(), Stamp::from_bits(entry as u64), readers.into_iter());
 
             pasts.push(expected.iter().flat_map(|&parent| &pasts[parent]).copied().chain([entry]).collect());
             for reader in readers {

@@ -47,7 +47,7 @@ impl InitialBoards {
         let first_stamp = Stamp::from_seconds(start_wall_s.saturating_sub(AGE_S));
         let build_entry = |(index, batch): (usize, Batch<'_>)| {
             let dot = Dot::new(derive_writer(author, 0), index as u32 + 1);
-            let stamp = Stamp(first_stamp.0 + index as u64);
+            let stamp = Stamp::from_bits(first_stamp.to_bits() + index as u64);
             let mut slices = Vec::new();
             for (board, items) in batch.into_iter().filter(|(board, _)| is_needed(*board)) {
                 let operations: Vec<_> = items.iter().map(|item| item.to_create(board_ids[board])).collect();

@@ -322,8 +322,12 @@ fn a_share_of_the_campaign_without_direct_meetings_passes() {
 /// Variant 0 is the author's entry, 1 to 15 are trimmed forms of it, and 16 is another whole entry.
 fn create_entry(dot: Dot, variant: u8) -> Entry {
     let operations = [dot.sequence as u8, u8::from(variant == 16)];
-    let whole =
-        Entry::new(dot, Stamp(7), Some(&[]), [0, 1, 2, 3].map(|board| (BoardId(board), &operations[..])));
+    let whole = Entry::new(
+        dot,
+        Stamp::from_bits(7),
+        Some(&[]),
+        [0, 1, 2, 3].map(|board| (BoardId(board), &operations[..])),
+    );
     if variant.is_multiple_of(16) { whole } else { whole.as_ref().trim(|board| variant >> board.0 & 1 == 1) }
 }
 

@@ -77,7 +77,7 @@ pub(super) fn mark_losses(
     // Conflicts are likeliest, and searches shortest, between writes that are close in time.
     candidates.sort_by_key(|&(write, winner_index)| {
         let (earlier, later) = get_pair(write, winner_index);
-        later.stamp.0.saturating_sub(earlier.stamp.0)
+        later.stamp.to_bits().saturating_sub(earlier.stamp.to_bits())
     });
     let mut was_seen = HashMap::new();
     for max_read_count in READ_COUNTS_BY_ROUND {

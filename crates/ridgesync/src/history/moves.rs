@@ -72,7 +72,7 @@ pub(crate) fn find_title(fields: &[StampedField<'_>]) -> Option<String> {
 fn find_carried_title(edit: &SliceOperation<'_>) -> Option<String> {
     let Effect::Create { fields, .. } = &edit.effect else { return find_title(list_moved_fields(edit)) };
     find_title(&Vec::from_iter(
-        fields.iter().map(|field| StampedField::new(field.name, Stamp(0), field.value)),
+        fields.iter().map(|field| StampedField::new(field.name, Stamp::ZERO, field.value)),
     ))
 }
 

@@ -37,7 +37,7 @@ pub(super) fn list_edits<'a>(
 fn is_substitute_update(entry: EntryRef<'_>, operation: &SliceOperation<'_>) -> bool {
     matches!(operation.effect, Effect::Update { .. })
         && operation.time.is_some_and(|time| {
-            let is_preceding = entry.stamp.0.checked_sub(1) == Some(time.stamp.0);
+            let is_preceding = entry.stamp.to_bits().checked_sub(1) == Some(time.stamp.to_bits());
             (time.wall_s >= entry.stamp.seconds() && !is_preceding) || time.stamp.seconds() < time.wall_s
         })
 }

@@ -132,7 +132,7 @@ pub struct HistoryCursor {
 
 impl fmt::Display for HistoryCursor {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:x}.{}", self.stamp.0, self.dot)
+        write!(formatter, "{:x}.{}", self.stamp.to_bits(), self.dot)
     }
 }
 
@@ -142,7 +142,10 @@ impl FromStr for HistoryCursor {
     fn from_str(text: &str) -> Result<Self> {
         let parse_cursor = || {
             let (stamp, dot) = text.split_once('.')?;
-            Some(Self { stamp: Stamp(u64::from_str_radix(stamp, 16).ok()?), dot: dot.parse().ok()? })
+            Some(Self {
+                stamp: Stamp::from_bits(u64::from_str_radix(stamp, 16).ok()?),
+                dot: dot.parse().ok()?,
+            })
         };
         parse_cursor().ok_or_else(|| {
             Error::InvalidArgument(format!("{text:.100?} is not the cursor of a page of history"))

@@ -78,7 +78,12 @@ mod tests {
     static CODEC: ParallelCodec = ParallelCodec::new(4);
 
     fn build_entry(sequence: u32, slice: &[u8]) -> Entry {
-        Entry::new(Dot::new(WriterId(1), sequence), Stamp(1), Some(&[]), [(BoardId(sequence.into()), slice)])
+        Entry::new(
+            Dot::new(WriterId(1), sequence),
+            Stamp::from_bits(1),
+            Some(&[]),
+            [(BoardId(sequence.into()), slice)],
+        )
     }
 
     #[test]

@@ -28,7 +28,7 @@ impl Run {
     pub(super) fn new(first_entry: EntryRef<'_>, mut buffer: Vec<u8>) -> Self {
         buffer.clear();
         let range = DotRange { last: 0, ..first_entry.dot.into() };
-        let mut run = Self { range, bytes: buffer, last_stamp: Stamp(0) };
+        let mut run = Self { range, bytes: buffer, last_stamp: Stamp::ZERO };
         run.push(first_entry);
         run
     }
@@ -38,7 +38,7 @@ impl Run {
         assert!(entry.dot.writer == self.range.writer && entry.dot.sequence > self.range.last);
         self.bytes.reserve(entry.body.len() + 16);
         write_varint(&mut self.bytes, (entry.dot.sequence - self.range.last).into());
-        write_varint(&mut self.bytes, entry.stamp.0.wrapping_sub(self.last_stamp.0));
+        write_varint(&mut self.bytes, entry.stamp.to_bits().wrapping_sub(self.last_stamp.to_bits()));
         write_prefixed(&mut self.bytes, entry.body);
         (self.range.last, self.last_stamp) = (entry.dot.sequence, entry.stamp);
     }
@@ -52,7 +52,7 @@ impl Run {
 #[inline]
 pub(super) fn decode_run(writer: WriterId, bytes: &[u8]) -> impl Iterator<Item = EntryRef<'_>> {
     let mut reader = Reader::new(bytes);
-    let mut entry = EntryRef { dot: Dot::new(writer, 0), stamp: Stamp(0), body: &[] };
+    let mut entry = EntryRef { dot: Dot::new(writer, 0), stamp: Stamp::ZERO, body: &[] };
     std::iter::from_fn(move || {
         entry = read_next_entry(&mut reader, entry).ok()?;
         Some(entry)
@@ -65,7 +65,7 @@ fn read_next_entry<'a>(reader: &mut Reader<'a>, previous: EntryRef<'_>) -> Resul
     if sequence <= previous.dot.sequence || sequence > Dot::MAX_SEQUENCE {
         return Err(DecodeError::Malformed("sequence numbers are not ascending"));
     }
-    let stamp = Stamp(previous.stamp.0.wrapping_add(reader.read_varint()?));
+    let stamp = Stamp::from_bits(previous.stamp.to_bits().wrapping_add(reader.read_varint()?));
     Ok(EntryRef { dot: Dot::new(previous.dot.writer, sequence), stamp, body: reader.read_prefixed()? })
 }
 

@@ -79,7 +79,7 @@ impl Model {
 
 fn build_entry(dot: Dot, stamp: u64, length: usize) -> Entry {
     let body: Vec<u8> = (stamp | 1).to_le_bytes().into_iter().cycle().take(length).collect();
-    Entry { dot, stamp: Stamp(stamp), body: body.into() }
+    Entry { dot, stamp: Stamp::from_bits(stamp), body: body.into() }
 }
 
 fn generate_dots(random: &mut StdRng) -> DotSet {
@@ -428,14 +428,13 @@ fn run_mutation_campaign(seed: u64, mutation_count: usize) {
         }
         if mutation_index % 10 == 0 {
             let damaged_store = DamagedStore::open(path.parent().unwrap()).unwrap();
-            let check_entries = |entries: Vec<Entry>| {
-                assert!(
-                    entries
-                        .iter()
-                        .all(|entry| *entry == build_entry(entry.dot, entry.stamp.0, entry.body.len()))
-                );
-                Ok(())
-            };
+            let check_entries =
+                |entries: Vec<Entry>| {
+                    assert!(entries.iter().all(
+                        |entry| *entry == build_entry(entry.dot, entry.stamp.to_bits(), entry.body.len())
+                    ));
+                    Ok(())
+                };
             damaged_store.scan_entries(check_entries).unwrap();
         }
     }

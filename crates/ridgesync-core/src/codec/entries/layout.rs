@@ -189,7 +189,7 @@ impl<'a> SourceEntry<'a> {
 /// The payload of a repair on the losing boards, given `content` on any board. Releases before 0.4, whose arrivals
 /// are 0, send the values to every board.
 pub fn derive_repair_content<'a>(content: &Content<'a>, locations: &[Location]) -> Content<'a> {
-    match content.fields.iter().all(|field| field.arrival == Stamp(0)) {
+    match content.fields.iter().all(|field| field.arrival == Stamp::ZERO) {
         true => content.clone(),
         false => content.without_values(Location::find_winning_address(locations).board),
     }

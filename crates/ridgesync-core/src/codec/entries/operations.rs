@@ -186,7 +186,7 @@ impl OperationModel {
         shared: &mut SharedModels,
     ) -> Result<KnownContent, DecodeError> {
         let mut source = source.and_then(|source| source.effect.content()).cloned().unwrap_or_default();
-        let mut arrival = Stamp(0);
+        let mut arrival = Stamp::ZERO;
         source.fields.iter_mut().for_each(|field| arrival = std::mem::take(&mut field.arrival));
         let context = PayloadContext { slot, payload_slot, usage, stamp, group };
         let payload = Payload { created: source.created, fields: &source.fields };
@@ -194,7 +194,7 @@ impl OperationModel {
         if !fields.is_empty() {
             let timeline = Timeline { latest: stamp, likely_stamps: &[] };
             arrival =
-                self.arrivals.code(coder, arrival, &[address.stamp, Stamp(0)], (&mut self.ages, timeline));
+                self.arrivals.code(coder, arrival, &[address.stamp, Stamp::ZERO], (&mut self.ages, timeline));
         }
         let model = &mut self.absent_fields[1 + usize::from(matches!(usage, PayloadUsage::Repair))];
         let absent = model.code(coder, &source.absent, (address, Some(created)), context, shared)?;

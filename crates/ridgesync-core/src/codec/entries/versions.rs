@@ -41,13 +41,14 @@ impl VersionModel {
         slots: &mut SlotTable,
     ) -> Version {
         coder.set_column(Column::SlotVersions);
-        let mut version = source.map_or((Stamp(0), None), |source| (source.incarnation, source.stated_count));
+        let mut version =
+            source.map_or((Stamp::ZERO, None), |source| (source.incarnation, source.stated_count));
         let known_count = slots.get(slot).slice_count.map(u64::from);
         let is_delete = matches!(kind, OperationKind::DeleteTask | OperationKind::DeleteSupply);
         let known_incarnation =
             self.incarnations.get(&payload_slot.unwrap_or(slot)).copied().unwrap_or_default();
         let expected = (
-            if is_delete { Stamp(0) } else { known_incarnation },
+            if is_delete { Stamp::ZERO } else { known_incarnation },
             Some(known_count.unwrap_or(0))
                 .filter(|_| !matches!(kind, OperationKind::Update | OperationKind::Repair)),
         );
@@ -58,7 +59,7 @@ impl VersionModel {
             let incarnation = model.code(
                 coder,
                 version.0,
-                &[expected.0, Stamp(0), stamp],
+                &[expected.0, Stamp::ZERO, stamp],
                 (&mut self.ages, Timeline { latest: stamp, likely_stamps: &[] }),
             );
             let has_count = self.has_stated_count[kind as usize].code(coder, version.1.is_some());
@@ -71,7 +72,7 @@ impl VersionModel {
         } else {
             version = expected;
         }
-        if version.0 != Stamp(0) {
+        if version.0 != Stamp::ZERO {
             self.incarnations.insert(slot, version.0);
         }
         slots.get_mut(slot).slice_count =

@@ -36,7 +36,7 @@ impl AddressModel {
             return Ok(expected);
         }
         let timeline = Timeline { latest: winner, likely_stamps: &[] };
-        let candidates = [winner, Stamp(0), self.previous.stamp];
+        let candidates = [winner, Stamp::ZERO, self.previous.stamp];
         self.previous.stamp = self.stamps.code(coder, address.stamp, &candidates, (&mut self.ages, timeline));
         if self.is_expected_board.code(coder, address.board == expected.board) {
             self.previous.board = expected.board;

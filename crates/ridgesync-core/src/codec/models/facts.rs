@@ -47,19 +47,19 @@ impl FactModel {
         coder.set_column(Column::SlotVersions);
         let (form, facts) = (&mut self.last_forms[kind as usize], source.unwrap_or_default());
         let is_departure = matches!(kind, OperationKind::MoveOut | OperationKind::DeleteTask);
-        let is_unexpected =
-            source.map(|facts| facts.has_suffix) != *form || (!is_departure && facts.ended_move != Stamp(0));
+        let is_unexpected = source.map(|facts| facts.has_suffix) != *form
+            || (!is_departure && facts.ended_move != Stamp::ZERO);
         let is_unexpected = self.is_unexpected.code(coder, is_unexpected);
         if is_unexpected {
             let has_facts = self.has_facts.code(coder, source.is_some());
             *form = has_facts.then(|| self.has_suffix.code(coder, facts.has_suffix));
         }
-        let mut result = OperationFacts { has_suffix: (*form)?, ended_move: Stamp(0) };
+        let mut result = OperationFacts { has_suffix: (*form)?, ended_move: Stamp::ZERO };
         if is_departure || is_unexpected {
             let earlier_writes =
                 fields.iter().map(|field| field.stamp).filter(|stamp| *stamp < timeline.latest);
-            let candidates = [last_move, Stamp(0), earlier_writes.max().unwrap_or_default()];
-            let model = &mut self.ended_moves[usize::from(last_move != Stamp(0))][usize::from(has_moved)];
+            let candidates = [last_move, Stamp::ZERO, earlier_writes.max().unwrap_or_default()];
+            let model = &mut self.ended_moves[usize::from(last_move != Stamp::ZERO)][usize::from(has_moved)];
             result.ended_move = model.code(coder, facts.ended_move, &candidates, (&mut self.ages, timeline));
         }
         Some(result)

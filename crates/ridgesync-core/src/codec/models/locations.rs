@@ -35,7 +35,7 @@ impl LocationModel {
         let (mut result, mut has_own_board) = (SmallVec::new(), false);
         for index in 0..count {
             coder.check_input()?;
-            let source = locations.get(index).copied().unwrap_or(Location::new(None, Stamp(0)));
+            let source = locations.get(index).copied().unwrap_or(Location::new(None, Stamp::ZERO));
             let model = &mut self.is_own_board[(count - index - 1).min(2)][usize::from(has_own_board)];
             let is_own_board = model.code(coder, source.board == Some(own_board));
             has_own_board |= is_own_board;
@@ -46,7 +46,7 @@ impl LocationModel {
             } else {
                 Some(code_board(coder, source.board.unwrap_or_default())?)
             };
-            let stamp = self.ages.code(coder, source.stamp, Stamp(0), timeline);
+            let stamp = self.ages.code(coder, source.stamp, Stamp::ZERO, timeline);
             let is_superseded =
                 self.is_superseded[usize::from(is_own_board)].code(coder, source.is_superseded);
             let is_settled = self.is_settled[usize::from(is_superseded)].code(coder, source.is_settled);

@@ -61,7 +61,7 @@ impl SlotRecord {
     /// The stamp of the item's create, if the stream has carried it, and with it all fields.
     #[inline]
     pub fn get_created(&self) -> Option<Stamp> {
-        Some(self.created).filter(|created| created.0 != 0)
+        Some(self.created).filter(|created| *created != Stamp::ZERO)
     }
 }
 

@@ -149,7 +149,7 @@ impl History {
     /// Gives every device all entries, and then one that expires the deleted items.
     fn expire_slots(&mut self, devices: &mut [Device]) {
         let cut = devices.iter().fold(DotSet::new(), |cut, device| cut.union(&device.cut));
-        let stamp = Stamp(self.entries.last().map_or(1, |entry| entry.stamp.0 + 1));
+        let stamp = Stamp::from_bits(self.entries.last().map_or(1, |entry| entry.stamp.to_bits() + 1));
         let mut archive = Device { boards: self.build_boards(&cut), cut, stamp };
         let mut slices = Vec::new();
         // Slots are expired only once their conflicts are repaired.

@@ -24,7 +24,7 @@ pub fn generate_arbitrary_entries() -> impl Strategy<Value = Vec<Entry>> {
     let entry = (header, prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..60)).prop_map(
         |((writer, sequence, stamp), body)| Entry {
             dot: Dot::new(WriterId(writer), sequence),
-            stamp: Stamp(stamp),
+            stamp: Stamp::from_bits(stamp),
             body: body.into(),
         },
     );
@@ -62,6 +62,6 @@ fn the_length_of_a_dot_set_follows_what_differs() {
 #[test]
 fn a_bulk_frame_that_decompresses_past_the_limit_is_refused() {
     let body = vec![0; MAX_BULK_LENGTH].into();
-    let frame = encode_bulk(&[Entry { dot: Dot::default(), stamp: Stamp(0), body }]);
+    let frame = encode_bulk(&[Entry { dot: Dot::default(), stamp: Stamp::ZERO, body }]);
     assert!(decode_bulk(&frame).unwrap_err().to_string().contains("MAX_BULK_LENGTH"));
 }

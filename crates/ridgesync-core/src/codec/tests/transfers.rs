@@ -221,8 +221,11 @@ fn changed_frames_give_an_error_or_the_same_pieces() {
 fn a_bulk_piece_with_unordered_slots_or_a_low_position_is_refused() {
     let board = BoardId(1);
     let create_piece = |ids: [&'static [u8]; 2], next: &[u8]| DifferencePiece {
-        difference: Transfer::from_slots(&[board], &ids.map(|id| create_task(id, board, Stamp(1))))
-            .difference,
+        difference: Transfer::from_slots(
+            &[board],
+            &ids.map(|id| create_task(id, board, Stamp::from_bits(1))),
+        )
+        .difference,
         next: Some(SlotPosition { board, item: next.to_vec() }),
     };
     let is_accepted = |piece| decode_bulk_piece(&encode_bulk_piece(&piece)).is_ok();
@@ -249,7 +252,8 @@ fn ids_of_every_form_round_trip_and_cost_about_their_entropy() {
     for (format_id, max_bit_count) in forms {
         let ids: std::collections::BTreeSet<String> =
             (0..COUNT).map(|index| format_id(&mut rng, index)).collect();
-        let slots: Vec<_> = ids.iter().map(|id| create_task(id.as_bytes(), BoardId(1), Stamp(1))).collect();
+        let slots: Vec<_> =
+            ids.iter().map(|id| create_task(id.as_bytes(), BoardId(1), Stamp::from_bits(1))).collect();
         let bit_count =
             Transfer::from_slots(&[BoardId(1)], &slots).assert_round_trip(8192) as f64 * 8.0 / COUNT as f64;
         assert!(bit_count < max_bit_count, "ids such as {:?} take {bit_count} bits", ids.last());
@@ -262,8 +266,8 @@ fn stamps_of_any_time_round_trip() {
     let ids: Vec<String> = (0..3_000).map(|index| format!("{index:04}")).collect();
     let boards = [BoardId(0), BoardId(u64::MAX)];
     let mut draw_stamp = || match rng.random_range(0..3) {
-        0 => Stamp(*[0, 1, u64::MAX].choose(&mut rng).unwrap()),
-        1 => Stamp(rng.random::<u64>() >> rng.random_range(0..64)),
+        0 => Stamp::from_bits(*[0, 1, u64::MAX].choose(&mut rng).unwrap()),
+        1 => Stamp::from_bits(rng.random::<u64>() >> rng.random_range(0..64)),
         _ => Stamp::from_seconds(1_800_000_000 + (rng.random::<u64>() >> rng.random_range(34..64))),
     };
     let create_slot = |id| {
@@ -284,8 +288,8 @@ fn slots_beyond_the_limits_of_the_models_round_trip() {
     let names: Vec<String> = (0..60_000).map(|index| format!("{index:05}")).collect();
     let mut slots = Vec::new();
     for names in names[..40_000].chunks(1_000).chain([&names[40_000..]]) {
-        let mut slot = create_task(names[0].as_bytes(), BoardId(1), Stamp(7));
-        let create_field = |name| StampedField::new(name, Stamp(7), ValueRef::Bool(true));
+        let mut slot = create_task(names[0].as_bytes(), BoardId(1), Stamp::from_bits(7));
+        let create_field = |name| StampedField::new(name, Stamp::from_bits(7), ValueRef::Bool(true));
         slot.content.fields = names.iter().map(String::as_bytes).map(create_field).collect();
         slots.push(slot);
     }
@@ -351,7 +355,7 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
     );
     append_entry(&mut boards, created, slices.unwrap());
 
-    let address = Address { stamp: Stamp(0), board: source };
+    let address = Address { stamp: Stamp::ZERO, board: source };
     let mut content = Content { created, ..Content::default() };
     content.absent.push(AbsentField { name: b"\0minimum:0000000000000003", stamp: minimum, address });
     let (birth, mut slice) = (Birth::Task { board: first, generation: 0 }, Vec::new());
@@ -359,7 +363,7 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
     SliceOperation {
         item: b"t",
         birth,
-        incarnation: Stamp(0),
+        incarnation: Stamp::ZERO,
         stated_count: None,
         time: None,
         facts: None,

@@ -35,7 +35,7 @@ pub struct ForwardingRecord {
 impl ForwardingRecord {
     /// The record in `slot` on `board`.
     pub fn new(board: BoardId, slot: &Slot) -> Self {
-        let departure = slot.parse().location().map_or(Stamp(0), |key| key.stamp);
+        let departure = slot.parse().location().map_or(Stamp::ZERO, |key| key.stamp);
         Self { board, slot: slot.clone(), departure }
     }
 }

@@ -88,6 +88,6 @@ impl SlotContext<'_> {
     /// Whether the slot has the create of its item, and that was on this board.
     #[inline]
     pub fn is_created_here(&self) -> bool {
-        self.created.0 != 0 && self.key.birth.board().is_none_or(|board| board == self.board_id)
+        self.created != Stamp::ZERO && self.key.birth.board().is_none_or(|board| board == self.board_id)
     }
 }

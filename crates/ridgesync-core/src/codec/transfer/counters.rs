@@ -48,8 +48,8 @@ impl CounterModel {
                 }
             };
         let initial_stamp =
-            code_stamp(coder, source.initial_stamp, [slot.created, Stamp(0)], &mut self.is_initial_known)?;
-        let has_stamp = usize::from(initial_stamp.0 != 0);
+            code_stamp(coder, source.initial_stamp, [slot.created, Stamp::ZERO], &mut self.is_initial_known)?;
+        let has_stamp = usize::from(initial_stamp != Stamp::ZERO);
         let candidates = [initial_stamp, self.latest_change];
         let changed = code_stamp(coder, source.changed, candidates, &mut self.is_change_known[has_stamp])?;
         self.latest_change = self.latest_change.max(changed);

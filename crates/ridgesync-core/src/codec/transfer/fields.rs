@@ -250,19 +250,20 @@ impl FieldModel {
     ) -> Result<(), DecodeError> {
         coder.set_column(Column::FieldStamps);
         let inherited_count = self.fields.len();
-        let key_stamp = winner.map_or(Stamp(0), |winner| winner.stamp);
+        let key_stamp = winner.map_or(Stamp::ZERO, |winner| winner.stamp);
         let is_located = winner.is_some_and(|winner| winner.board == Some(slot.board_id));
-        let created = if is_inheriting { Stamp(0) } else { slot.created };
+        let created = if is_inheriting { Stamp::ZERO } else { slot.created };
         let previous_key = item.key_stamps.into_iter().flatten().filter(|&stamp| stamp < key_stamp).max();
-        let lower = previous_key.unwrap_or(Stamp(0)).max(slot.created);
-        let is_written_here = slot.created.0 == 0 || slot.is_created_here() || slot.arrival.0 != 0;
+        let lower = previous_key.unwrap_or(Stamp::ZERO).max(slot.created);
+        let is_written_here =
+            slot.created == Stamp::ZERO || slot.is_created_here() || slot.arrival != Stamp::ZERO;
         let pace_class = stamps.get_pace_class().saturating_sub(2).min(2);
         let (mut earlier, mut locality) = (SmallVec::<[(usize, Stamp); MAX_EARLIER_COUNT]>::new(), 0);
         for (index, &name) in names.iter().enumerate() {
             coder.check_input()?;
             let (name_class, source) = (
                 name as usize % NAME_CLASS_COUNT,
-                sources.get(index).map_or(Stamp(0), |source| source.stamp),
+                sources.get(index).map_or(Stamp::ZERO, |source| source.stamp),
             );
             let model = &mut self.names[name_class];
             let is_created = &mut model.is_created[usize::from(slot.is_created_here())][pace_class];
@@ -270,7 +271,7 @@ impl FieldModel {
                 |&&(class, stamp): &&(usize, Stamp)| model.is_earlier[class].code(coder, source == stamp);
             let stamp = if let Some(&(_, stamp)) = earlier.iter().find(is_same) {
                 stamp
-            } else if created.0 != 0
+            } else if created != Stamp::ZERO
                 && is_created[earlier.len().min(MAX_EARLIER_COUNT - 1)].code(coder, source == created)
             {
                 created
@@ -362,8 +363,8 @@ impl FieldModel {
         let key = winner.unwrap_or_default();
         let predict_address = |stamp: Stamp, has_value: bool| match has_value {
             true if outcome == Outcome::Located && stamp <= key.stamp && key.stamp != slot.created => key,
-            true => Address { stamp: Stamp(0), board: slot.board_id },
-            false if slot.is_compressed && stamp > key.stamp => Address { stamp: Stamp(0), ..key },
+            true => Address { stamp: Stamp::ZERO, board: slot.board_id },
+            false if slot.is_compressed && stamp > key.stamp => Address { stamp: Stamp::ZERO, ..key },
             false => key,
         };
         let is_regular = sources.iter().all(|source| {

@@ -111,7 +111,8 @@ impl KeyModel {
         self.ids.start_board();
         // An item that the receiver shows here has left with the fields that a later slot has had.
         let mut known_stamps = Vec::new();
-        for expectation in self.expectations.0.iter().filter(|expectation| expectation.arrival.0 == 0) {
+        for expectation in self.expectations.0.iter().filter(|expectation| expectation.arrival == Stamp::ZERO)
+        {
             let history = items.get_history(expectation.item);
             if let (Some(arrival), range) =
                 (history.open_arrival.filter(|arrival| arrival.is_exact), history.registers.clone())
@@ -198,7 +199,7 @@ impl KeyModel {
         for &Expectation { item, arrival } in &self.expectations.0[range] {
             let key = items.get_key(item);
             let is_met = C::IS_ENCODER && seek_key(sources, &mut index, key);
-            if self.is_expectation_met[usize::from(arrival.0 == 0)].code(coder, is_met) {
+            if self.is_expectation_met[usize::from(arrival == Stamp::ZERO)].code(coder, is_met) {
                 is_coded.get_mut(index).into_iter().for_each(|is_coded| *is_coded = true);
                 list.push::<C>(key, SlotHead { item: Some(item), arrival, ..SlotHead::default() })?;
             }

@@ -60,7 +60,7 @@ struct RepetitionModel {
 /// How the earlier slots of `item` relate to `slot`. Below [`LINK_COUNT`].
 #[inline]
 pub fn classify_link(slot: &SlotContext<'_>, item: &ItemHistory) -> usize {
-    match (slot.arrival.0 != 0, item.open_arrival, item.key_stamps) {
+    match (slot.arrival != Stamp::ZERO, item.open_arrival, item.key_stamps) {
         (true, None, _) => 0,
         (true, Some(_), _) => 1,
         (false, Some(arrival), _) => 2 + usize::from(arrival.is_exact),
@@ -86,7 +86,7 @@ impl LocationModel {
     ) -> Result<SmallVec<[Location; 2]>, DecodeError> {
         coder.set_column(Column::Shapes);
         self.destinations.clear();
-        let (link, has_created) = (classify_link(slot, item), usize::from(slot.created.0 != 0));
+        let (link, has_created) = (classify_link(slot, item), usize::from(slot.created != Stamp::ZERO));
         let count = self.key_counts[slot.class][link][has_created][slot.change_class]
             .code(coder, source.len() as u64);
         let mut keys = SmallVec::<[Location; 2]>::new();
@@ -95,7 +95,7 @@ impl LocationModel {
             keys.sort_unstable_by_key(|key| std::cmp::Reverse(key.rank()));
         } else {
             (0..check_count(count.try_into().unwrap_or(usize::MAX))?)
-                .for_each(|_| keys.push(Location::new(None, Stamp(0))));
+                .for_each(|_| keys.push(Location::new(None, Stamp::ZERO)));
         }
         let (mut upper, mut has_flags) = (None, false);
         for key in &mut keys {
@@ -195,14 +195,14 @@ impl KeyModel {
         (slot, item, upper): (&SlotContext<'_>, &ItemHistory, Option<Stamp>),
         state: &mut SharedState,
     ) -> Result<Stamp, DecodeError> {
-        let candidates = [slot.arrival, if slot.is_created_here() { slot.created } else { Stamp(0) }];
+        let candidates = [slot.arrival, if slot.is_created_here() { slot.created } else { Stamp::ZERO }];
         for (candidate, model) in candidates.into_iter().zip(&mut self.is_known_arrival) {
             if candidate.0 != 0 && model.code(coder, stamp == candidate) {
                 return Ok(candidate);
             }
         }
         coder.set_column(Column::Stamps);
-        let latest = item.key_stamps.filter(|_| upper.is_none()).map_or(Stamp(0), |[_, latest]| latest);
+        let latest = item.key_stamps.filter(|_| upper.is_none()).map_or(Stamp::ZERO, |[_, latest]| latest);
         state.stamps.code(coder, stamp, StampRole::Arrival, Bounds { lower: latest.max(slot.created), upper })
     }
 
@@ -250,8 +250,11 @@ impl KeyModel {
                 if self.is_latest[is_shown].code(coder, key.stamp > latest) {
                     bounds.lower = latest;
                 } else {
-                    bounds.upper =
-                        Some(if slot.is_shown_in_base() && slot.created.0 == 0 { earliest } else { latest });
+                    bounds.upper = Some(if slot.is_shown_in_base() && slot.created == Stamp::ZERO {
+                        earliest
+                    } else {
+                        latest
+                    });
                 }
             }
         }

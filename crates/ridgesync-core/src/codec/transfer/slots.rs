@@ -80,7 +80,7 @@ impl SlotModel {
             class,
             change_class,
             arrival,
-            created: Stamp(0),
+            created: Stamp::ZERO,
             is_compressed: false,
         };
         let mut item =
@@ -94,7 +94,8 @@ impl SlotModel {
         item.record = item.record.or(head.record.map(Box::new));
 
         let has_created = &mut self.has_created[class][classify_link(&slot, &item)][change_class];
-        let has_created = head.created.is_none() && has_created.code(coder, change.content.created.0 != 0);
+        let has_created =
+            head.created.is_none() && has_created.code(coder, change.content.created != Stamp::ZERO);
         let record = item.record.as_deref().map(|record| (record.board, record.slot.clone()));
         let (dictionary, base_slot) = (state.base.dictionary.clone(), item.base.clone().or(record));
         let parse_base = || base_slot.as_ref().map(|(board, base)| dictionary.parse_base(*board, base));
@@ -104,7 +105,7 @@ impl SlotModel {
             None if has_created => {
                 self.code_created(coder, change.content.created, (&slot, &item, base.as_ref()), state)?
             }
-            None => Stamp(0),
+            None => Stamp::ZERO,
         };
         let incarnation = self.code_incarnation(coder, change.incarnation, slot.created);
         let link = classify_link(&slot, &item);
@@ -167,7 +168,7 @@ impl SlotModel {
     ) -> Result<Stamp, DecodeError> {
         coder.set_column(Column::CreateStamps);
         let [is_in_item, is_in_base] = &mut self.is_created_known;
-        if item.created.0 != 0 && is_in_item.code(coder, created == item.created) {
+        if item.created != Stamp::ZERO && is_in_item.code(coder, created == item.created) {
             return Ok(item.created);
         }
         if let Some(base) = base.filter(|base| is_in_base.code(coder, base.created == Some(created))) {
@@ -182,10 +183,10 @@ impl SlotModel {
     #[inline]
     fn code_incarnation<C: Coder>(&mut self, coder: &mut C, incarnation: Stamp, created: Stamp) -> Stamp {
         coder.set_column(Column::SlotVersions);
-        let mut candidates = [Stamp(0), created].into_iter().zip(&mut self.is_incarnation_known);
+        let mut candidates = [Stamp::ZERO, created].into_iter().zip(&mut self.is_incarnation_known);
         let known =
             candidates.find_map(|(other, model)| model.code(coder, incarnation == other).then_some(other));
-        known.unwrap_or_else(|| Stamp(coder.code_raw_bits(incarnation.0, 64)))
+        known.unwrap_or_else(|| Stamp::from_bits(coder.code_raw_bits(incarnation.to_bits(), 64)))
     }
 
     /// Codes the counts, the balances and the flags into `result`, which has its counters. Without conflicts the base
@@ -200,7 +201,7 @@ impl SlotModel {
         result: &mut SlotDifference<'_>,
     ) {
         coder.set_column(Column::SlotVersions);
-        let has_created = usize::from(slot.created.0 != 0);
+        let has_created = usize::from(slot.created != Stamp::ZERO);
         let has_settled_key = usize::from(keys.iter().any(|key| key.is_settled));
         let trace_count = self.fields.write_count + keys.len().saturating_sub(1) * 2;
         let pace_class = slot.change_class.max(pace_class).saturating_sub(2).div_ceil(2);
@@ -259,17 +260,20 @@ impl SlotModel {
         };
         let destinations = self.locations.destinations.iter().copied();
         let later_boards: SmallVec<[_; 4]> = destinations
-            .chain(foreign_board.map(|board| (board, Stamp(0))))
+            .chain(foreign_board.map(|board| (board, Stamp::ZERO)))
             .filter(|&(board, _)| board > slot.board)
             .collect();
-        let list_index =
-            if is_located { 0 } else { 1 + usize::from(later_boards.iter().any(|(_, stamp)| stamp.0 != 0)) };
+        let list_index = if is_located {
+            0
+        } else {
+            1 + usize::from(later_boards.iter().any(|(_, stamp)| *stamp != Stamp::ZERO))
+        };
         let index = index.unwrap_or_else(|| items.add(slot.key, (slot.board, list_index)));
         for (board, arrival) in later_boards {
             items.add_expectation(board, Expectation { item: index, arrival });
         }
-        let has_arrived = slot.created.0 != 0 && (is_located || !slot.is_created_here());
-        if has_arrived && (slot.arrival.0 == 0 || (is_located && slot.arrival != winner.stamp)) {
+        let has_arrived = slot.created != Stamp::ZERO && (is_located || !slot.is_created_here());
+        if has_arrived && (slot.arrival == Stamp::ZERO || (is_located && slot.arrival != winner.stamp)) {
             item.open_arrival =
                 Some(OpenArrival { board: slot.board, stamp: winner.stamp, is_exact: is_located });
         }

@@ -28,7 +28,7 @@ pub fn request_unconfirmed_names(situation: &Situation<'_>) -> Option<Request> {
     if !config.is_peer_archive {
         // A tablet may lack a valid rename, so it is asked only where a shown board has the name of a rename that it lacks.
         let lacks_rename =
-            |board: &BoardId| shown.contains(*board) && state.get_label(*board).name_stamp == Stamp(0);
+            |board: &BoardId| shown.contains(*board) && state.get_label(*board).name_stamp == Stamp::ZERO;
         boards = boards.intersection(&load_name_stamps(store).into_keys().filter(lacks_rename).collect());
     } else if !config.names && !situation.inputs.is_relaying() {
         boards = boards.intersection(&shown);
