@@ -8,8 +8,8 @@ use crate::clock::Clock;
 use crate::items::{BoardState, Difference};
 use crate::serialization::compute_hash;
 use crate::state::{
-    Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece, SavedBoard, Snapshots,
-    State, StateTransfer,
+    Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece, Replacements,
+    SavedBoard, Snapshots, State, StateTransfer,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{
@@ -38,8 +38,7 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         pinned_dots: stored.adopted.0,
         active: stored.active.into(),
         joining: stored.joining.into(),
-        stale_until: stored.stale_until.into(),
-        written_off: stored.written_off.0,
+        replacements: Replacements::new(stored.written_off.0, stored.stale_until.into()),
         repair_deadlines: stored.repair_deadlines.into_iter().map(convert_deadline).collect(),
         retention_checkpoints: stored
             .milestones

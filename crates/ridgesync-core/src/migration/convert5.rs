@@ -1,14 +1,16 @@
 //! The present value for each stored value of formats 4 and 5.
 
 use super::origin_ids::OriginIds;
+use super::unverified_boards::convert_marks;
 use super::{check_installed_boards, drop_staged_snapshot, store5};
 use crate::clock::Clock;
 use crate::items::BoardState;
 use crate::serialization::serialize;
 use crate::state::board_mirror::{Flags, Record, Summary};
 use crate::state::{
-    AddedState, Age, BoardLabel, Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin,
-    Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport, Unverified, take_value,
+    AddedState, Age, BoardLabel, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut,
+    Neighborhood, Origin, Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport,
+    take_value,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::writes::Overwrite;
@@ -40,8 +42,7 @@ pub(super) fn convert_state(
         lost_transfer_count: stored.lost_transfer_count,
         ages: stored.ages.into_iter().map(|(age, cut)| (age.into(), cut)).collect(),
         known_dots: stored.known_dots,
-        stale_until: stored.stale_until,
-        written_off: stored.written_off,
+        replacements: convert_marks(stored.written_off, stored.stale_until, added.unverified),
         applied_write_offs: stored.applied_write_offs,
         unverified_write_offs: stored.unverified_write_offs,
         repair_deadlines: stored.repair_deadlines,
@@ -75,7 +76,6 @@ pub(super) fn convert_state(
             rejoined_boards: added.rejoined_boards,
             undated_joins: added.undated_joins,
             first_names: added.first_names,
-            unverified: added.unverified.into(),
             copy_holders: added.copy_holders,
             has_counted_foreign_bytes: added.has_counted_foreign_bytes,
             join_request_version: Stamp(added.join_request_version),
@@ -144,7 +144,10 @@ pub(super) fn convert_event(
         ReportStored(device, report) => {
             Event::ReportStored(device, report.map(|report| Box::new((*report).into())))
         }
-        BoardsRebuilt => Event::BoardsRebuilt,
+        BoardsRebuilt => Event::Installed {
+            boards: state.active.iter().map(|board| (board, BoardSource::Log)).collect(),
+            added: Default::default(),
+        },
         TableExtended(extension) => Event::TableExtended(extension),
         BoardsHidden(boards) => Event::BoardsHidden(boards),
         GatewayBoardsChanged { join, leave } => Event::GatewayBoardsChanged { join, leave },
@@ -157,15 +160,11 @@ pub(super) fn convert_event(
         RequestsChecked(dots) => Event::RequestsChecked(dots),
         JoinsDated { wall_s } => Event::JoinsDated { wall_s },
         JoinsConfirmed(boards) => Event::JoinsConfirmed(boards),
-        StagedUnverified(boards) => Event::StagedUnverified(boards),
+        StagedUnverified(boards) => Event::DefectStaged(Defect::Unverified, boards),
         VisibleCutLowered(cut) => Event::VisibleCutLowered(cut),
         CopiesAssigned(device, dots) => Event::CopiesAssigned(device, dots),
         NamesShared(boards) => Event::NamesShared(boards),
-        TransferUnverified => {
-            state.added.unverified.has_transfer = true;
-            return Ok(None);
-        }
-        RefillingTabletLearned(_) => return Ok(None),
+        TransferUnverified | RefillingTabletLearned(_) => return Ok(None),
         CopyHolderRemoved(device) => Event::CopyHolderRemoved(device),
         VersionsOverwritten(overwrites) => Event::VersionsOverwritten(convert_overwrites(&overwrites)?),
         OverwritesChecked => Event::OverwritesChecked,
@@ -355,16 +354,13 @@ impl From<store5::JoinRequest> for JoinRequest {
     }
 }
 
-impl From<store5::Unverified> for Unverified {
-    fn from(stored: store5::Unverified) -> Self {
-        let store5::Unverified { active, staged, retained, has_transfer } = stored;
-        Self { active, staged, retained, has_transfer }
-    }
-}
-
 impl From<store5::Flags> for Flags {
     fn from(stored: store5::Flags) -> Self {
-        let store5::Flags { write_offs, board_sets, unverified_retained } = stored;
-        Self { write_offs, board_sets, unverified_retained }
+        let [written_off, write_offs @ ..] = stored.write_offs;
+        let [hidden, closing, active, unshared] = stored.board_sets;
+        let unverified =
+            store5::Unverified { active, retained: stored.unverified_retained, ..Default::default() };
+        let replacements = convert_marks(written_off, Default::default(), unverified);
+        Self { write_offs, board_sets: [hidden, closing, unshared], replacements }
     }
 }

@@ -9,24 +9,28 @@ mod convert5;
 mod origin_ids;
 mod store3;
 mod store5;
+mod unverified_boards;
 
 pub(crate) use self::convert5::convert_board_mirror_record;
 use self::origin_ids::OriginIds;
+pub(crate) use self::unverified_boards::mark_all_unverified;
 use crate::dot_set::WriterTable;
 use crate::state::{
-    Counters, Event, PresentFormat, SavedBoard, State, StoredFormat, read_save_point, take_value,
+    BoardSource, Counters, Event, PresentFormat, SavedBoard, State, StoredFormat, read_save_point, take_value,
 };
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 use crate::{BoardId, BoardSet};
 
 /// The decoder of formats 4 and 5.
 pub(crate) struct Format5 {
+    /// Whether any part of the staged transfer comes from a device of release 0.4.0.
+    is_transfer_unverified: bool,
     origin_ids: OriginIds,
 }
 
 impl Default for Format5 {
     fn default() -> Self {
-        Self { origin_ids: OriginIds::new(convert5::compute_stored_id) }
+        Self { is_transfer_unverified: false, origin_ids: OriginIds::new(convert5::compute_stored_id) }
     }
 }
 
@@ -35,7 +39,9 @@ impl StoredFormat for Format5 {
         read_save_point(store, store5::STATE_KEY, |table, mut bytes| {
             let stored = table.use_for_serde(|| take_value(&mut bytes))?;
             let added = (!bytes.is_empty()).then(|| table.use_for_serde(|| take_value(&mut bytes)));
-            convert5::convert_state(stored, added.transpose()?.unwrap_or_default(), &mut self.origin_ids)
+            let added: store5::AddedState = added.transpose()?.unwrap_or_default();
+            self.is_transfer_unverified = added.unverified.has_transfer;
+            convert5::convert_state(stored, added, &mut self.origin_ids)
         })
     }
 
@@ -49,6 +55,7 @@ impl StoredFormat for Format5 {
 
     fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
         let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
+        unverified_boards::track_transfer(&stored, &mut self.is_transfer_unverified, state);
         convert5::convert_event(stored, state, &mut self.origin_ids)
     }
 }
@@ -95,16 +102,17 @@ impl StoredFormat for Format3 {
     }
 }
 
-/// Returns `boards`, if each that is not shown from its retained (`true`) snapshot has a staged one.
+/// The sources of `boards`, if each that is not shown from its retained (`true`) snapshot has a staged one.
 fn check_installed_boards(
     boards: Vec<(BoardId, bool)>,
     state: &State,
-) -> Result<Vec<(BoardId, bool)>, StoreError> {
+) -> Result<Vec<(BoardId, BoardSource)>, StoreError> {
+    let get_source = |is_retained| if is_retained { BoardSource::Retained } else { BoardSource::Staged };
     match boards
         .iter()
         .all(|&(board, is_retained)| is_retained || state.snapshots.get_staged(board).is_some())
     {
-        true => Ok(boards),
+        true => Ok(boards.into_iter().map(|(board, is_retained)| (board, get_source(is_retained))).collect()),
         false => Err(describe_damage("an installed snapshot has an unknown origin")),
     }
 }

@@ -67,8 +67,9 @@ impl<S: Store> Replica<S> {
             let has_worked = replica.date_joins(now)?
                 || replica.apply_write_offs()?
                 || replica.advance_transfer()?
-                // Both run, so that no view has an unverified board that the log can replace.
-                || (replica.install_snapshots(now)? | replica.replace_unverified_boards()?)
+                || replica.replace_boards()?
+                // No view has a defective board that the log can replace.
+                || (replica.install_snapshots(now)? && replica.replace_boards().map(|_| true)?)
                 || replica.extend_unless_repairs_may_arrive(now)?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
@@ -132,7 +133,7 @@ impl<S: Store> Replica<S> {
         Ok(has_worked)
     }
 
-    /// Activates joining boards at the visible cut, or replaces all active boards at a later cut.
+    /// Activates joining boards at the visible cut.
     fn install_snapshots(&mut self, now: Time) -> Result<bool, StoreError> {
         let state = &self.state;
         if state.is_archive {
@@ -143,15 +144,15 @@ impl<S: Store> Replica<S> {
                 self.record(Event::BoardsCreated(unseen)).map(|()| true)
             };
         }
-        if self.rebase_boards()? || self.join_at_lower_cut()? || self.join_created_boards()? {
+        if self.join_at_lower_cut()? || self.join_created_boards()? {
             return Ok(true);
         }
         let state = &self.state;
-        // A snapshot counts a written-off entry as empty, so it cannot be shown beside boards that still have its effects.
-        if state.joining.is_empty() || state.shows_written_off() {
+        let joinable = state.joining.difference(&state.select_withheld_boards(&state.joining));
+        if joinable.is_empty() {
             return Ok(false);
         }
-        let boards = state.choose_snapshots(&state.joining, &state.visible);
+        let boards = state.choose_snapshots(&joinable, &state.visible);
         // The steps that have been requested do not cover these boards, so an activation would hold them all back. Without
         // any, the rest of a response can still bring a snapshot that needs no later cut.
         let awaited = if boards.is_empty() { Download::Other } else { Download::ActiveBoards };
@@ -175,8 +176,8 @@ impl<S: Store> Replica<S> {
         let (mut boards, mut snapshot_boards) = (BoardSet::default(), BoardSet::default());
         if !state.is_gateway() && !state.is_archive {
             (boards, snapshot_boards) = (state.list_needed_snapshots(), state.find_lacking_snapshots());
-            let unverified = state.select_boards_to_verify();
-            (boards, snapshot_boards) = (boards.union(&unverified), snapshot_boards.union(&unverified));
+            let defective = state.select_relayed_replacements();
+            (boards, snapshot_boards) = (boards.union(&defective), snapshot_boards.union(&defective));
             if state.lag.needs_history {
                 boards = boards.union(&state.active);
             }

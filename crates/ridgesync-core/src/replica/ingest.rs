@@ -74,7 +74,11 @@ impl<S: Store> Replica<S> {
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),
             Delivery::Snapshots(origin, pieces, options) => self.stage_snapshots(origin, pieces, options),
-            Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
+            Delivery::Stale(cut)
+                if cut.is_subset(&state.replacements.get_min_cut().union(&state.visible)) =>
+            {
+                Ok(())
+            }
             Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
             Delivery::ForeignWrites(writes) => match writes.difference(&state.added.foreign_writes) {
                 added if added.dots.is_empty() || state.is_archive => Ok(()),

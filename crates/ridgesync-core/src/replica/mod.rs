@@ -21,6 +21,7 @@ mod recovery;
 mod refills;
 mod repair;
 mod repeated_requests;
+mod replacement;
 mod reports;
 mod requests;
 mod restoration;

@@ -140,8 +140,7 @@ impl<S: Store> Replica<S> {
     fn exclude_lost_relay_data(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         // The dependencies of a written-off entry are unknown, and the heads of an unverified board can omit an entry.
-        let has_unknown_past = state.shows_written_off()
-            || !(state.active.is_empty() || state.has_verified_boards(&state.active));
+        let has_unknown_past = !(state.active.is_empty() || state.has_exact_boards(&state.active));
         if has_unknown_past || state.is_gateway() || state.is_archive {
             return Ok(false);
         }

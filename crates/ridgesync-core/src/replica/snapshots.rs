@@ -1,11 +1,10 @@
-//! Stages snapshots, and shows them where an ordinary join does not: in place of stale or unverified boards, at a lower
-//! cut, or from the log alone.
+//! Stages snapshots, and joins boards where an ordinary join does not: at a lower cut, or from the log alone.
 
 use std::collections::BTreeSet;
 
 use super::Replica;
 use crate::delivery::Download;
-use crate::state::{Event, KnownCut, Origin, Piece, StagingOptions};
+use crate::state::{BoardSource, Event, KnownCut, Origin, Piece, StagingOptions};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet, Notice, Time};
 
@@ -19,7 +18,7 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         let mut boards: BoardSet = pieces.iter().map(|(board, _)| *board).collect();
         let is_rebasing = state.needs_rebase();
-        let replaced = boards.intersection(&state.collect_unverified_boards());
+        let replaced = boards.intersection(&state.collect_defective_copies());
         if !is_rebasing {
             boards = boards.difference(&state.active);
         }
@@ -33,10 +32,10 @@ impl<S: Store> Replica<S> {
         if !state.has_shown_nothing() {
             boards = boards.difference(&state.find_uncontinuable_snapshots(&boards, &origin.cut));
         }
-        if !is_rebasing && !options.is_unverified {
+        if !is_rebasing && options.defect.is_none() {
             boards = boards.union(&replaced);
         }
-        if options.is_unverified {
+        if options.defect.is_some() {
             boards = boards.difference(&state.find_partial_replacements(&boards));
         }
         if boards.is_empty() || !state.accepts_origin(&origin) {
@@ -47,65 +46,7 @@ impl<S: Store> Replica<S> {
             if options.is_from_holder { boards.intersection(&state.joining) } else { BoardSet::default() };
         self.state.snapshots.holder_boards = state.snapshots.holder_boards.difference(&boards).union(&held);
         self.record_pieces(origin, pieces)?;
-        if options.is_unverified { self.record(Event::StagedUnverified(boards)) } else { Ok(()) }
-    }
-
-    /// Brings all active boards of a stale device to the cut of their staged snapshots, if it can. Returns whether it has.
-    pub(super) fn rebase_boards(&mut self) -> Result<bool, StoreError> {
-        let state = &self.state;
-        if !state.has_begun_rebase() {
-            return Ok(false);
-        }
-        let (cut, is_invalid) = (state.find_rebase_cut(), state.shows_written_off());
-        let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
-        if !replaced.is_subset(state.snapshots.get_complete_boards())
-            || (added.is_empty() && !is_invalid)
-            || !added.difference(&state.archived).is_subset(&state.whole)
-        {
-            return Ok(false);
-        }
-        let mut boards = state.choose_snapshots(&replaced, &cut);
-        if boards.len() < replaced.len() {
-            return Ok(false);
-        }
-        let unverified = state.added.unverified.select_boards(&boards);
-        if !unverified.is_empty() && !is_invalid {
-            let mut trial = state.clone();
-            trial.apply_event(
-                Event::Installed { boards: boards.clone(), added: added.clone() },
-                &self.store,
-            )?;
-            let truncated = trial.find_truncated_boards(state, &unverified);
-            if !truncated.is_empty() {
-                let event = Event::SnapshotsDropped { staged: truncated, retained: BoardSet::default() };
-                return self.record(event).map(|()| true);
-            }
-        }
-        boards.extend(self.stage_local_snapshots(&state.active.difference(&replaced), is_invalid)?);
-        self.record(Event::Installed { boards, added }).map(|()| true)
-    }
-
-    /// Replaces the unverified boards whose whole history is in the log, or whose verified snapshot can be shown. Returns
-    /// whether there were any.
-    pub(super) fn replace_unverified_boards(&mut self) -> Result<bool, StoreError> {
-        let (state, unverified) = (&self.state, &self.state.added.unverified.active);
-        if unverified.is_empty() || state.shows_written_off() {
-            return Ok(false);
-        }
-        let uncovered =
-            state.coverage.find_uncovered_boards(unverified, &state.visible.difference(&state.whole));
-        let staged = state.list_replacements().intersection(&uncovered);
-        let mut boards = state.choose_snapshots(&staged, &state.visible);
-        boards.retain(|(_, is_retained)| !is_retained);
-        let mut covered = unverified.difference(&uncovered);
-        if state.needs_rebase() {
-            covered = covered.difference(state.snapshots.get_staged_boards());
-        }
-        boards.extend(self.stage_local_snapshots(&covered, true)?);
-        if boards.is_empty() {
-            return Ok(false);
-        }
-        self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
+        options.defect.map_or(Ok(()), |defect| self.record(Event::DefectStaged(defect, boards)))
     }
 
     /// Lets a device that has shown nothing give up the archived entries that it has taken into its cut, if the log cannot
@@ -189,33 +130,11 @@ impl<S: Store> Replica<S> {
     }
 
     fn join_from_log(&mut self, boards: &BoardSet) -> Result<bool, StoreError> {
-        let boards = self.stage_local_snapshots(boards, true)?;
+        let boards = Vec::from_iter(boards.iter().map(|board| (board, BoardSource::Log)));
         if boards.is_empty() {
             return Ok(false);
         }
         self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
-    }
-
-    /// Stages `boards` as they are shown, or with `is_empty` as they were at the empty cut. Returns them
-    /// in the form of [`Event::Installed`].
-    fn stage_local_snapshots(
-        &mut self,
-        boards: &BoardSet,
-        is_empty: bool,
-    ) -> Result<Vec<(BoardId, bool)>, StoreError> {
-        let state = &self.state;
-        let origin = if is_empty { Origin::default() } else { state.create_origin() };
-        let origin_id = origin.compute_id();
-        let create_piece = |board| match is_empty {
-            true => (board, Piece { origin_id, ..Piece::default() }),
-            false => (board, state.create_piece(board, origin_id)),
-        };
-        let unverified = boards.intersection(&state.added.unverified.active);
-        self.record_pieces(origin, boards.iter().map(create_piece).collect())?;
-        if !is_empty && !unverified.is_empty() {
-            self.record(Event::StagedUnverified(unverified))?;
-        }
-        Ok(boards.iter().map(|board| (board, false)).collect())
     }
 
     fn record_pieces(&mut self, origin: Origin, pieces: Vec<(BoardId, Piece)>) -> Result<(), StoreError> {

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::{Frontier, Replica};
-use crate::state::{Event, create_placeholder};
+use crate::state::create_placeholder;
 use crate::store::{Store, StoreError};
 use crate::{DotRange, DotSet, Entry};
 
@@ -49,8 +49,7 @@ impl<S: Store> Replica<S> {
         self.finish_removal().map(|()| true)
     }
 
-    /// Reacts to reissues of unverified write-offs, stores evicted placeholders again, and rebuilds the boards of an
-    /// archive, which takes no snapshots, or of a tablet in a fleet without one, where no peer may have them.
+    /// Reacts to reissues of unverified write-offs, and stores evicted placeholders again.
     fn complete_write_offs(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         let evicted = state.applied_write_offs.difference(&state.whole);
@@ -62,11 +61,6 @@ impl<S: Store> Replica<S> {
             self.write_save_point()?;
         } else if !evicted.is_empty() {
             self.store_entries(evicted.iter().map(create_placeholder).collect())?;
-        } else if (state.is_archive || state.archived.is_empty())
-            && state.shows_written_off()
-            && state.visible.is_subset(&state.whole)
-        {
-            self.record(Event::BoardsRebuilt)?;
         } else {
             return Ok(false);
         }

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::verification::Unverified;
 
 /// The version of the schema and of every stored encoding.
 pub const STORE_FORMAT_VERSION: u32 = 6;
@@ -31,7 +30,6 @@ pub(crate) struct AddedState {
     pub undated_joins: crate::BoardSet,
     /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.
     pub first_names: imbl::OrdMap<crate::BoardId, std::sync::Arc<str>>,
-    pub unverified: Unverified,
     pub copy_holders: super::second_copies::CopyHolders,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     pub has_counted_foreign_bytes: bool,

@@ -1,13 +1,9 @@
-//! The two transitions that change what boards show: applying entries, and installing snapshots.
-
-use std::collections::{BTreeMap, btree_map};
+//! Applies entries to the active boards.
 
 use super::cuts::MAX_BOARD_HEAD_COUNT;
 use super::slice_batch::SliceBatch;
-use super::{Piece, PreparedBoards, State};
-use crate::board_set::BoardFilter;
+use super::{PreparedBoards, State};
 use crate::causality::{DependencyGraph, close_cut};
-use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Cut, Dot, DotRange, DotSet, Stamp};
 
@@ -177,73 +173,6 @@ impl State {
         Some(Change { transactions, boards, ..change })
     }
 
-    /// Shows each of `boards` from its snapshot plus the slices that the snapshot lacks of the new visible cut.
-    pub(super) fn install_snapshots(
-        &mut self,
-        boards: &[(BoardId, bool)],
-        added: &DotSet,
-        store: &dyn StoreReader,
-    ) -> Result<Change, StoreError> {
-        let snapshots = self.snapshots.clone();
-        let get_pieces = |&(board, is_retained): &(BoardId, bool)| -> &[Piece] {
-            if is_retained {
-                std::slice::from_ref(&snapshots.retained[&board])
-            } else {
-                &snapshots.staged[&board]
-            }
-        };
-        let installed: BoardSet = boards.iter().map(|(board, _)| *board).collect();
-        let filter = BoardFilter::new(&installed);
-        self.visible = self.visible.extend(added);
-        let mut batches: BTreeMap<u64, SliceBatch> = BTreeMap::new();
-        let mut heads_by_origin: BTreeMap<u64, Vec<Dot>> = BTreeMap::new();
-        for choice @ &(board, _) in boards {
-            let (mut slots, mut heads) = (BoardState::default(), DotSet::new());
-            for (index, piece) in get_pieces(choice).iter().enumerate() {
-                if let btree_map::Entry::Vacant(vacant) = batches.entry(piece.origin_id) {
-                    let missing = self.visible.difference(snapshots.get_cut(piece));
-                    vacant.insert(SliceBatch::read(store, &missing, &filter)?);
-                    self.counters.clock.observe(snapshots.origins[&piece.origin_id].stamp);
-                }
-                let (mut piece_slots, mut piece_heads) = (piece.slots.clone(), piece.heads.clone());
-                batches[&piece.origin_id].apply_slices(board, &mut piece_slots);
-                batches[&piece.origin_id].update_heads(board, &mut piece_heads);
-                heads = heads.union(&piece_heads);
-                heads_by_origin.entry(piece.origin_id).or_default().extend(piece_heads.last_dots());
-                if index == 0 && piece.end.is_none() {
-                    slots = piece_slots;
-                } else {
-                    slots.append(&piece_slots.select_range(&piece.start, piece.end.as_deref()));
-                }
-            }
-            self.boards.insert(board, slots);
-            self.board_heads.insert(board, heads);
-        }
-        // Boards that the log alone has given would otherwise add a dependency on each of their writers.
-        let mut graph = DependencyGraph::default();
-        if batches.keys().any(|origin_id| snapshots.origins[origin_id].cut.is_empty()) {
-            store.scan_dots(&self.visible, &mut |entry| graph.insert(entry))?;
-        }
-        let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
-        let mut all_heads = DotSet::new();
-        for (origin_id, dots) in heads_by_origin {
-            let (origin, heads) = (&snapshots.origins[&origin_id], DotSet::from_prefixes(dots));
-            let is_replaced =
-                origin.has_fewer_dependencies(&heads) && origin.dependencies.is_subset(&self.visible);
-            all_heads = all_heads.union(if is_replaced { &origin.dependencies } else { &heads });
-        }
-        self.add_dependencies(&replayed, &all_heads, &graph);
-        if self.active.is_subset(&installed) {
-            self.written_off = DotSet::new();
-        }
-        // A board that a stale device joins needs its snapshot again for the rebase.
-        let consumed =
-            if self.needs_rebase() { installed.intersection(&self.active) } else { installed.clone() };
-        self.added.unverified.record_installed(boards);
-        self.drop_snapshots(&consumed, &installed);
-        Ok(self.activate_boards(&installed))
-    }
-
     /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.
     fn shorten_board_heads(&mut self, boards: &[BoardId]) {
         let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.count_ranges());
@@ -255,7 +184,12 @@ impl State {
     }
 
     /// Makes the next commit follow `entries` and `heads`.
-    fn add_dependencies(&mut self, entries: &[(Stamp, Dot)], heads: &DotSet, graph: &DependencyGraph) {
+    pub(super) fn add_dependencies(
+        &mut self,
+        entries: &[(Stamp, Dot)],
+        heads: &DotSet,
+        graph: &DependencyGraph,
+    ) {
         let applied = DotSet::from_prefixes(entries.iter().map(|(_, dot)| *dot));
         let (heads, stamp) =
             self.summarize_heads(self.dependencies.union(&applied).union(heads), &self.visible);

@@ -7,10 +7,10 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{BoardLabel, Counters, Origin, Piece, STORE_FORMAT_VERSION, State};
+use super::{BoardLabel, Counters, Origin, Piece, Replacements, STORE_FORMAT_VERSION, State};
 use crate::items::{Birth, BoardMap, BoardState, Slot};
 use crate::migration::convert_board_mirror_record;
 use crate::serialization::{compute_hash, serialize};
@@ -57,9 +57,9 @@ pub(crate) struct Summary {
 /// What else is known about the boards and the retained snapshots. It seldom changes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Flags {
-    pub write_offs: [DotSet; 3],
-    pub board_sets: [BoardSet; 4],
-    pub unverified_retained: OrdSet<BoardId>,
+    pub write_offs: [DotSet; 2],
+    pub board_sets: [BoardSet; 3],
+    pub replacements: Replacements,
 }
 
 impl Record<'_> {
@@ -125,8 +125,8 @@ impl State {
     fn without_gateway_boards(self: &Arc<Self>) -> Arc<Self> {
         let Some(dependencies) = self.own_dependencies.clone() else { return self.clone() };
         let mut state = Self { dependencies, ..Self::clone(self) };
-        (state.boards, state.board_heads, state.hidden, state.written_off) = Default::default();
-        state.added.unverified.active = BoardSet::default();
+        (state.boards, state.board_heads, state.hidden) = Default::default();
+        state.replacements.unmark_boards(&self.active, &self.active);
         Arc::new(state)
     }
 
@@ -145,13 +145,10 @@ impl State {
     }
 
     fn collect_flags(&self) -> Flags {
-        let unverified = &self.added.unverified;
         Flags {
-            write_offs: [&self.written_off, &self.applied_write_offs, &self.unverified_write_offs]
-                .map(Clone::clone),
-            board_sets: [&self.hidden, &self.closing_boards, &unverified.active, &self.unshared_boards]
-                .map(Clone::clone),
-            unverified_retained: unverified.retained.clone(),
+            write_offs: [&self.applied_write_offs, &self.unverified_write_offs].map(Clone::clone),
+            board_sets: [&self.hidden, &self.closing_boards, &self.unshared_boards].map(Clone::clone),
+            replacements: self.replacements.select_mirrored(),
         }
     }
 
@@ -318,10 +315,9 @@ impl Decoder {
             Record::Label(board, label) => set_value(&mut state.labels, board, label),
             Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
             Record::Flags(flags) => {
-                [state.written_off, state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
-                [state.hidden, state.closing_boards, state.added.unverified.active, state.unshared_boards] =
-                    flags.board_sets;
-                state.added.unverified.retained = flags.unverified_retained;
+                [state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
+                [state.hidden, state.closing_boards, state.unshared_boards] = flags.board_sets;
+                state.replacements = flags.replacements;
             }
         }
         Some(())

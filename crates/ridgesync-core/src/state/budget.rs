@@ -182,7 +182,7 @@ impl State {
             if Some(self.count_archived_dots(peer_visible)) > self.snapshots.rejected_entry_count {
                 kept = kept.difference(&self.find_rejected_snapshots(&kept));
             }
-            if self.is_stale_gateway() && self.stale_until.is_subset(peer_visible) {
+            if self.is_stale_gateway() && self.replacements.get_min_cut().is_subset(peer_visible) {
                 kept = kept.difference(&self.active.difference(self.snapshots.get_staged_boards()));
             }
         }

@@ -68,7 +68,7 @@ impl State {
     pub(super) fn lower_visible_cut(&mut self, cut: Cut) {
         let checkpoints = self.retention_checkpoints.iter_mut().map(|(_, checkpoint)| checkpoint);
         checkpoints
-            .chain([&mut self.expired, &mut self.stale_until])
+            .chain([&mut self.expired, self.replacements.get_min_cut_mut()])
             .for_each(|other| *other = other.meet(&cut));
         self.added.cut_before_lowering = self.added.cut_before_lowering.join(&self.visible);
         self.visible = cut;

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Age, BoardLabel, BoardsByDistance, JoinRequest, KnownCut, LoadedStep, Origin, Piece, PreparedBoards,
-    RefillRequest, State, StateTransfer, StoredReport,
+    Age, BoardLabel, BoardSource, BoardsByDistance, Defect, JoinRequest, KnownCut, LoadedStep, Origin, Piece,
+    PreparedBoards, RefillRequest, State, StateTransfer, StoredReport,
 };
 use crate::board_set::Scope;
 use crate::codec::SlotPosition;
@@ -30,9 +30,9 @@ pub(crate) enum Event {
     Forwarded(Dot),
     /// These dots enter the visible cut, which stays closed.
     Advanced(DotSet, #[serde(skip)] Option<Box<LoadedStep>>),
-    /// Each board is shown from its retained (`true`) or staged snapshot, and `added` enters the visible cut.
+    /// Each board is shown from its source, and `added` enters the visible cut.
     Installed {
-        boards: Vec<(BoardId, bool)>,
+        boards: Vec<(BoardId, BoardSource)>,
         added: DotSet,
     },
     BoardsCreated(BoardSet),
@@ -88,8 +88,8 @@ pub(crate) enum Event {
     BoardClosing(BoardId),
     /// `None` removes the report.
     ReportStored(DeviceId, Option<Box<StoredReport>>),
-    /// The active boards are computed again from the log.
-    BoardsRebuilt,
+    /// The active ones of these boards must be replaced.
+    DefectFound(Defect, BoardSet),
     /// The sets of later events refer to the extended table.
     TableExtended(TableExtension),
     /// Clients no longer see these boards. Joining or leaving one ends that.
@@ -121,8 +121,8 @@ pub(crate) enum Event {
     },
     /// The state of these boards is no older than their join.
     JoinsConfirmed(BoardSet),
-    /// The staged snapshots of these boards have an unverified piece.
-    StagedUnverified(BoardSet),
+    /// The staged snapshots of these boards have a piece with this defect.
+    DefectStaged(Defect, BoardSet),
     /// A device that has shown nothing returns to this lower cut.
     VisibleCutLowered(Cut),
     /// The device keeps the second copy of these entries of this archive.
@@ -185,12 +185,16 @@ impl State {
                 if self.is_archive {
                     self.added.foreign_writes.boards = self.active.clone();
                 }
-                self.mark_all_unverified();
+                crate::migration::mark_all_unverified(self);
                 self.added.returned_requests = self.select_own_dots(&self.whole);
                 self.added.may_lack_retry_markers = self.is_archive;
                 self.added.saved_format = 5;
             }
-            StoreUpgraded => self.added.saved_format = super::STORE_FORMAT_VERSION,
+            StoreUpgraded => {
+                // The transfers of an earlier release can have its defects.
+                (self.transfer, self.volatile.applied_transfer) = (None, None);
+                self.added.saved_format = super::STORE_FORMAT_VERSION;
+            }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             TransactionsRecovered(dots) => {
                 self.added.recovered_transactions = self.added.recovered_transactions.union(&dots)
@@ -198,7 +202,7 @@ impl State {
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added, step) => return self.advance_visible_cut(&added, step, store),
-            Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
+            Installed { boards, added } => return self.install_boards(&boards, &added, store).map(Some),
             EntriesDropped(dots) => {
                 self.whole = self.whole.difference(&dots);
                 self.coverage.remove_dots(&dots);
@@ -268,12 +272,14 @@ impl State {
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => {
                 if piece.start.is_empty() {
-                    self.added.unverified.staged.remove(&board);
+                    self.replacements.unmark_staged(board);
                 }
                 self.snapshots.stage_piece(board, piece)
             }
             VisibleCutLowered(cut) => self.lower_visible_cut(cut),
-            StagedUnverified(boards) => self.added.unverified.staged.extend(boards.iter()),
+            DefectStaged(defect, boards) => {
+                boards.iter().for_each(|board| self.replacements.mark_staged(board, defect))
+            }
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             ExpiryLearned(cut) => {
                 self.relay_floor = self.relay_floor.join(&cut.meet(&self.find_evictable()));
@@ -281,14 +287,11 @@ impl State {
                 self.archive_expired = self.archive_expired.join(&cut);
             }
             TransferStarted(transfer) => {
-                self.added.unverified.has_transfer = false;
                 // A peer that cannot continue the staged transfer starts another.
                 self.lost_transfer_count += u32::from(self.transfer.replace(transfer.into()).is_some())
             }
             TransferExtended(difference, next) => self.extend_transfer(difference, next),
-            TransferApplied(prepared) => {
-                return self.apply_transfer(&prepared, store).inspect(|_| self.mark_transfer_unverified());
-            }
+            TransferApplied(prepared) => return self.apply_transfer(&prepared, store),
             TransferDropped => {
                 let is_lost =
                     self.transfer.take().is_some_and(|transfer| !transfer.archived.is_subset(&self.visible));
@@ -309,7 +312,7 @@ impl State {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
             TableExtended(extension) => self.extend_writer_table(extension)?,
-            FoundStale(cut) => self.stale_until = self.stale_until.join(&cut),
+            FoundStale(cut) => self.replacements.mark_stale(&cut),
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
                     match deadline {
@@ -331,7 +334,7 @@ impl State {
                 return Ok(Some(Change { removed_boards, ..Change::default() }));
             }
             GatewayBoardsChanged { join, leave } => return Ok(self.change_gateway_boards(&join, &leave)),
-            BoardsRebuilt => return self.rebuild_boards(store).map(Some),
+            DefectFound(defect, boards) => self.mark_defective(defect, &boards),
             ArchiveHopCountLearned(hop_count) => self.lag.archive_hop_count = hop_count,
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => {
@@ -439,21 +442,21 @@ impl State {
         let origin = self.create_origin();
         let origin_id = origin.compute_id();
         self.snapshots.origins.insert(origin_id, origin);
+        let withheld = self.select_withheld_boards(&removed);
         for board in removed.iter() {
-            if !self.shows_written_off() && !self.is_gateway() {
+            if !withheld.contains(board) && !self.is_gateway() {
+                self.replacements
+                    .mark_retained(board, self.replacements.get_defect(board, BoardSource::Shown));
                 self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
             }
             self.boards.remove(&board);
             self.board_heads.remove(&board);
             self.volatile.unsaved_boards.insert(board);
         }
+        self.replacements.unmark_boards(&removed, &self.active);
         self.set_active_boards(self.active.difference(&removed));
-        self.added.unverified.record_left(&removed);
         self.volatile.is_floor_trimmed = false;
         self.volatile.left_boards = self.volatile.left_boards.union(&removed);
-        if self.active.is_empty() {
-            self.written_off = DotSet::new();
-        }
         Some(Change { removed_boards: removed.iter().collect(), replaced_boards, ..Change::default() })
     }
 

@@ -65,7 +65,7 @@ impl State {
     pub(super) fn update_lag(&mut self, previous_s: Option<u64>, wall_s: u64) {
         // Replacing only the older snapshots would leave the others behind in turn, so all are asked for again.
         if self.has_mismatched_snapshots() {
-            self.stale_until = self.stale_until.join(&self.archived);
+            self.replacements.mark_stale(&self.archived);
         }
         let news = (self.archived.count_dots(), self.get_latest_news_s());
         let since_s = self.get_current_age().map_or(wall_s, |age| age.time_s.min(wall_s));
@@ -95,7 +95,7 @@ impl State {
         let is_overdue =
             open.news_count >= MAX_NEWS_COUNT || wall_s.saturating_sub(open.since_s) >= MAX_LAG_S;
         if is_overdue && !self.needs_rebase() {
-            self.stale_until = self.stale_until.join(&self.archived);
+            self.replacements.mark_stale(&self.archived);
         }
     }
 }

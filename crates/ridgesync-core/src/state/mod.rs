@@ -16,6 +16,7 @@ mod neighborhood;
 mod prepared_boards;
 mod recovery;
 mod repaired_cuts;
+mod replacements;
 mod reports;
 mod required_past;
 mod retention_clock;
@@ -25,7 +26,6 @@ mod snapshot_needs;
 mod snapshots;
 mod stored;
 mod transfer;
-mod verification;
 mod write_offs;
 mod writer_table;
 
@@ -51,6 +51,7 @@ pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
 pub(crate) use self::repaired_cuts::RepairedCuts;
+pub(crate) use self::replacements::{BoardSource, Defect, Replacements};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub use self::required_past::RequiredPast;
@@ -60,7 +61,6 @@ pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece, StagingOptions};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value};
 pub use self::transfer::StateTransfer;
-pub(crate) use self::verification::Unverified;
 pub(crate) use self::write_offs::create_placeholder;
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
@@ -112,10 +112,7 @@ pub(crate) struct State {
     pub ages: Vec<(Age, DotSet)>,
     /// The parts of a long set that a session has received.
     pub known_dots: DotSet,
-    /// The active boards need snapshots unless the visible cut reaches this cut.
-    pub stale_until: Cut,
-    /// The written-off dots whose content the active boards may show. Snapshots must replace those boards.
-    pub written_off: DotSet,
+    pub replacements: Replacements,
     /// The written-off dots that the log and the stored snapshots count as empty.
     pub applied_write_offs: DotSet,
     /// Those that a tablet applied under release 0.3, whose snapshots came from an archive that may have had the entries.

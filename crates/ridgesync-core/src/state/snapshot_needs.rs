@@ -2,24 +2,21 @@
 
 use std::cell::LazyCell;
 
-use super::{Piece, State};
+use super::{BoardSource, Piece, State};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet};
 
 impl State {
-    /// Whether the active boards must be replaced by snapshots.
-    pub fn needs_rebase(&self) -> bool {
-        (self.shows_written_off() && !self.is_archive) || !self.stale_until.is_subset(&self.visible)
-    }
-
-    /// Whether it does, and any active board has its snapshot.
+    /// Whether this device needs a rebase, and any active board has its snapshot.
     pub fn has_begun_rebase(&self) -> bool {
         self.needs_rebase() && !self.active.intersection(self.snapshots.get_complete_boards()).is_empty()
     }
 
     /// The active boards that only a snapshot can bring to `cut`, since the log cannot.
     pub fn find_boards_to_replace(&self, cut: &DotSet) -> BoardSet {
-        let replayed = if self.shows_written_off() { cut.clone() } else { cut.difference(&self.visible) };
-        self.coverage.find_uncovered_boards(&self.active, &replayed.difference(&self.whole))
+        let rebuilt = BoardSet::union_all(self.list_replacement_groups());
+        let replayed = cut.difference(&self.visible).difference(&self.whole);
+        let unreachable = self.coverage.find_uncovered_boards(&self.active, &replayed);
+        unreachable.union(&rebuilt.difference(&self.find_rebuildable_boards(&rebuilt, cut)))
     }
 
     /// The active boards whose staged snapshot is ahead of the cut `peer_visible`, if snapshots of them at that cut are all
@@ -75,7 +72,7 @@ impl State {
         if self.needs_rebase() { self.joining.union(&self.active) } else { self.joining.clone() }
     }
 
-    /// Those of them that relays should carry. A stale device leaves out the snapshots that reach `stale_until` while
+    /// Those of them that relays should carry. A stale device leaves out the snapshots that reach the minimum cut while
     /// any does not, so that a relay with room for a part brings the next part.
     pub fn find_lacking_snapshots(&self) -> BoardSet {
         let needed = self.list_needed_snapshots();
@@ -90,9 +87,9 @@ impl State {
         })
     }
 
-    /// The active boards whose staged snapshot the log cannot bring to `stale_until`.
+    /// The active boards whose staged snapshot the log cannot bring to the minimum cut.
     pub fn find_stale_snapshots(&self) -> BoardSet {
-        self.find_uncovered_snapshots(&self.active, &self.stale_until)
+        self.find_uncovered_snapshots(&self.active, self.replacements.get_min_cut())
     }
 
     /// Those of `boards` whose complete staged snapshot lacks any of `dots` that the log does not cover.
@@ -222,7 +219,7 @@ impl State {
             && self.find_replayable(&self.active, &self.find_rebase_cut()).len() < self.active.len()
     }
 
-    /// The dots that must become visible before the snapshots of joining or unverified boards can be shown.
+    /// The dots that must become visible before the snapshots of joining or defective boards can be shown.
     pub fn find_required_dots(&self) -> DotSet {
         // The heads of a snapshot are within its cut.
         let boards = self.joining.union(&self.list_replacements());
@@ -258,10 +255,10 @@ impl State {
         boards.difference(&self.find_replayable(boards, cut).into_iter().map(|(board, _)| board).collect())
     }
 
-    /// Those of `boards` that can be shown at `cut`, each with whether that is from its retained snapshot.
-    pub fn choose_snapshots(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, bool)> {
+    /// Those of `boards` that can be shown at `cut`, each with the snapshot that gives it.
+    pub fn choose_snapshots(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, BoardSource)> {
         let replayable = self.find_replayable(boards, cut).into_iter();
-        replayable.map(|(board, pieces)| (board, self.snapshots.is_retained(board, pieces))).collect()
+        replayable.map(|(board, pieces)| (board, self.snapshots.get_source(board, pieces))).collect()
     }
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.
@@ -281,7 +278,7 @@ impl State {
                     pieces.iter().all(|piece| piece.heads.is_empty())
                         && self.joining.contains(board)
                         && !self.snapshots.holder_boards.contains(board)
-                        && !self.snapshots.is_retained(board, pieces)
+                        && self.snapshots.get_source(board, pieces) == BoardSource::Staged
                         && !highest_cut.difference(self.snapshots.get_cut(&pieces[0])).is_subset(&covered)
                 };
                 let snapshot = self

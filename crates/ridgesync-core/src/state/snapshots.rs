@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::State;
 use super::cuts::MAX_BOARD_HEAD_COUNT;
+use super::{BoardSource, Defect, State};
 use crate::items::{BoardState, ItemKey};
 use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
@@ -66,8 +66,7 @@ impl Piece {
 /// What a session knows about the pieces that it delivers.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct StagingOptions {
-    /// See [`super::verification`].
-    pub(crate) is_unverified: bool,
+    pub(crate) defect: Option<Defect>,
     /// Whether they were asked for in place of newer snapshots.
     pub(crate) replaces_newer: bool,
     /// Whether the sender is a tablet that shows their boards.
@@ -159,9 +158,10 @@ impl Snapshots {
         self.get_staged(board).into_iter().chain(self.retained.get(&board).map(std::slice::from_ref))
     }
 
-    /// Whether `pieces`, a result of `list_complete`, is the retained snapshot of `board`.
-    pub fn is_retained(&self, board: BoardId, pieces: &[Piece]) -> bool {
-        !self.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
+    /// Which snapshot of `board` `pieces` is. It must be a result of `list_complete`.
+    pub fn get_source(&self, board: BoardId, pieces: &[Piece]) -> BoardSource {
+        let is_staged = self.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces));
+        if is_staged { BoardSource::Staged } else { BoardSource::Retained }
     }
 
     pub fn get_cut(&self, piece: &Piece) -> &Cut {

@@ -74,6 +74,7 @@ impl State {
         let mut is_applicable =
             self.coverage.find_uncovered_boards(&added_boards, &coalesced.difference(&self.whole)).is_empty()
                 && transfer.write_off_digest == self.compute_write_off_digest()
+                && self.accepts_differences()
                 && overtaken.is_subset(&self.whole)
                 && (transfer.next.is_some() || has_entries());
         if is_applicable {

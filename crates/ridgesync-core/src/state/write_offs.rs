@@ -5,16 +5,9 @@
 
 use std::cell::LazyCell;
 
-use super::slice_batch::SliceBatch;
 use super::{Origin, State};
-use crate::board_set::BoardFilter;
-use crate::items::BoardState;
 use crate::serialization::compute_hash;
-use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
-
-/// An archive that rebuilds its boards holds the slices of this many in memory at a time.
-const REBUILT_BOARD_COUNT: usize = 512;
+use crate::{Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
 
 /// The entry that stands for the written-off `dot`. Its stamp is below its predecessor's, so steps do not send it.
 pub(crate) fn create_placeholder(dot: Dot) -> Entry {
@@ -83,12 +76,6 @@ impl State {
         dots.iter().find(|&dot| hash_dot(dot, false) == hash_dot(displaced, false))
     }
 
-    /// Whether the active boards may differ from the slices of the visible cut. If so, they are no source of
-    /// snapshots, dictionaries or differences.
-    pub fn shows_written_off(&self) -> bool {
-        !self.written_off.is_empty()
-    }
-
     /// Equal on devices that have applied the same write-offs, and 0 if there are none.
     pub fn compute_write_off_digest(&self) -> u32 {
         let hash_dot = |dot: Dot| compute_hash(&(dot.writer.0, dot.sequence)) as u32;
@@ -125,7 +112,7 @@ impl State {
     /// The reissued entries whose content the active boards may already show under the written-off dot.
     pub(super) fn list_shown_reissues(&self) -> DotSet {
         let reissued_dots = LazyCell::new(|| self.compute_reissued_dots());
-        let (mut reissues, mut originals) = (DotSet::new(), self.written_off.clone());
+        let (mut reissues, mut originals) = (DotSet::new(), self.replacements.get_written_off().clone());
         // A reissue can be written off in turn.
         while !originals.is_empty() {
             let added = reissued_dots.map_dots(&originals).difference(&reissues);
@@ -162,6 +149,11 @@ impl State {
         self.mark_written_off(&shown);
         self.archive_visible_entries();
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);
+        self.drop_rejected_snapshots();
+    }
+
+    /// Drops the staged and retained snapshots that [`State::accepts_origin`] no longer accepts.
+    pub fn drop_rejected_snapshots(&mut self) {
         let is_rejected =
             |piece: &super::Piece| !self.accepts_origin(&self.snapshots.origins[&piece.origin_id]);
         let staged = self.snapshots.staged.iter().filter(|(_, pieces)| pieces.iter().any(is_rejected));
@@ -196,34 +188,6 @@ impl State {
             self.snapshots.origins.insert(piece.origin_id, origin);
             self.snapshots.retained.insert(board, piece);
         }
-    }
-
-    /// Records that the active boards may show the content of the written-off `dots`.
-    pub fn mark_written_off(&mut self, dots: &DotSet) {
-        if !self.active.is_empty() {
-            self.written_off = self.written_off.union(dots);
-        }
-    }
-
-    /// Computes the active boards from the log, which must hold every visible entry whole.
-    pub(super) fn rebuild_boards(&mut self, store: &dyn StoreReader) -> Result<Change, StoreError> {
-        let boards: Vec<BoardId> = self.active.iter().collect();
-        let mut all_heads = Vec::new();
-        for group in boards.chunks(REBUILT_BOARD_COUNT) {
-            let filter = BoardFilter::new(&group.iter().copied().collect::<BoardSet>());
-            let batch = SliceBatch::read(store, &self.visible, &filter)?;
-            for &board in group {
-                let (mut slots, mut heads) = (BoardState::default(), DotSet::new());
-                batch.apply_slices(board, &mut slots);
-                batch.update_heads(board, &mut heads);
-                all_heads.extend(heads.last_dots());
-                self.boards.insert(board, slots);
-                self.board_heads.insert(board, heads);
-            }
-        }
-        self.dependencies = self.dependencies.union(&DotSet::from_prefixes(all_heads));
-        self.written_off = DotSet::new();
-        Ok(self.activate_boards(&self.active.clone()))
     }
 }
 

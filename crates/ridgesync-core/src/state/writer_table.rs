@@ -29,7 +29,7 @@ impl State {
         [
             &mut self.visible,
             &mut self.archived,
-            &mut self.stale_until,
+            self.replacements.get_min_cut_mut(),
             &mut self.expired,
             &mut self.relay_floor,
             &mut self.archive_expired,

@@ -98,7 +98,7 @@ impl JoinRequestGossip {
 fn create_message(request: &JoinRequest, state: &State) -> Message {
     let JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } = *request;
     let is_verification =
-        device == state.device && !state.lag.needs_history && !state.select_boards_to_verify().is_empty();
+        device == state.device && !state.lag.needs_history && !state.select_relayed_replacements().is_empty();
     Message::JoinRequest(wire::JoinRequest {
         device,
         version,

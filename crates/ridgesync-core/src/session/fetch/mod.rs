@@ -11,12 +11,12 @@ mod needs;
 mod neighborhood;
 mod receiver;
 mod relay_requests;
+mod replacements;
 mod requests;
 mod snapshots;
 mod steps;
 mod transfer;
 mod unconfirmed_names;
-mod verified_snapshots;
 
 use std::collections::BTreeMap;
 
@@ -26,12 +26,12 @@ use self::history_wait::HistoryWait;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
-use self::needs::{RELAY, RENAMES, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
+use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_SNAPSHOTS, URGENT};
 use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED, UNCONFIRMED_NAMES};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
+use self::replacements::request_replacements;
 use self::requests::create_urgent_request;
-use self::verified_snapshots::request_verified_snapshots;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::wire::{CatchUp, Purpose, Request, Response, Stream};
@@ -179,7 +179,7 @@ impl Fetch {
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
         }
         let mut requests = Vec::new();
-        for index in [URGENT, RELAY, VERIFICATION] {
+        for index in [URGENT, RELAY, REPLACEMENT] {
             self.start_round(index, inputs, peer, channel);
             if self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
                 requests.extend(self.list_requests(index, inputs, (peer, crew), channel));
@@ -195,7 +195,7 @@ impl Fetch {
         }
         if self.has_finished() && peer.is_synced && self.final_check.start_check(inputs, channel) {
             // An archive that the upload has refilled can now serve what it could not.
-            for index in [URGENT, VERIFICATION] {
+            for index in [URGENT, REPLACEMENT] {
                 let round = self.rounds[index].as_mut().expect("the round has finished");
                 (self.has_finished[index], round.is_listed, round.is_check_due) = (false, false, true);
                 round.asked.retain(|stream, _| self.streams.contains_key(stream));
@@ -252,7 +252,7 @@ impl Fetch {
                 round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
             }
         }
-        if index == VERIFICATION && previous.is_some() {
+        if index == REPLACEMENT && previous.is_some() {
             // A staged snapshot that cannot be shown is replaced once in a session.
             round.snapshot_boards =
                 state.list_replacements().intersection(state.snapshots.get_complete_boards());
@@ -303,8 +303,7 @@ impl Fetch {
                 refreshed_boards: &self.refreshed_boards,
                 announced_scope: self.announced_scope.as_ref(),
             };
-            let create_request =
-                [create_urgent_request, create_relay_request, request_verified_snapshots][index];
+            let create_request = [create_urgent_request, create_relay_request, request_replacements][index];
             let Some(request) =
                 (!situation.is_open(stream)).then(|| create_request(stream, &situation)).flatten()
             else {
@@ -381,7 +380,7 @@ impl Fetch {
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
-                NAMES | RENAMES | UNCONFIRMED_NAMES | VERIFIED_SNAPSHOTS => false,
+                NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS => false,
                 stream if stream.is_urgent() => false,
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
@@ -453,7 +452,7 @@ impl Fetch {
             inputs.hub.lock_scheduler().is_dictionary_suspect = false;
         }
         // The meeting also brings the heads and the slices that these snapshots wait for.
-        if stream == VERIFIED_SNAPSHOTS && open.has_data {
+        if stream == REPLACING_SNAPSHOTS && open.has_data {
             self.has_finished[URGENT] = false;
         }
         // Snapshots from any session can end the staleness at an older cut than the peer has.
@@ -492,7 +491,7 @@ fn find_unserved_dots(ended: &OpenStream, peer: &Peer) -> DotSet {
 
 fn get_round_index(stream: Stream) -> usize {
     match stream {
-        VERIFIED_SNAPSHOTS => VERIFICATION,
+        REPLACING_SNAPSHOTS => REPLACEMENT,
         _ if stream.is_urgent() => URGENT,
         _ => RELAY,
     }

@@ -33,8 +33,8 @@ pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
 pub const NAMES: Stream = Stream(21);
 /// The renames that a join by name must know of.
 pub const RENAMES: Stream = Stream(22);
-/// The snapshots that replace this device's unverified boards. They follow all that any device waits for.
-pub const VERIFIED_SNAPSHOTS: Stream = Stream::VERIFIED_SNAPSHOTS;
+/// The snapshots that replace this device's defective boards. They follow all that any device waits for.
+pub const REPLACING_SNAPSHOTS: Stream = Stream::REPLACING_SNAPSHOTS;
 /// All other archived entries.
 pub const ARCHIVED: Stream = Stream(24);
 /// An archive's names of the boards whose name here is of unknown age.
@@ -43,13 +43,13 @@ pub const UNCONFIRMED_NAMES: Stream = Stream(25);
 /// Indices of the rounds, and of their turns in the scheduler.
 pub const URGENT: usize = 0;
 pub const RELAY: usize = 1;
-pub const VERIFICATION: usize = 2;
+pub const REPLACEMENT: usize = 2;
 
 /// The streams of each round, in the order of their requests.
 pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
     &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED, UNCONFIRMED_NAMES],
-    &[VERIFIED_SNAPSHOTS],
+    &[REPLACING_SNAPSHOTS],
 ];
 
 /// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the
@@ -118,8 +118,8 @@ impl Demand {
     pub fn new(state: &State, index: usize) -> Self {
         if state.is_archive {
             return Self::default();
-        } else if index == VERIFICATION {
-            return Self { needed_boards: state.collect_unverified_boards(), ..Self::default() };
+        } else if index == REPLACEMENT {
+            return Self { needed_boards: state.collect_defective_copies(), ..Self::default() };
         }
         let mut demand = Self {
             active: state.active.clone(),

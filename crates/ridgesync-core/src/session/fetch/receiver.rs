@@ -118,7 +118,6 @@ impl OpenStream {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let state = &self.view.0;
-        let is_unverified = matches!(response, Response::Snapshots(_)) && !inputs.config.is_peer_archive;
         match (response, &self.request, &mut self.receiver) {
             (Response::Stale(cut), Request::CatchUp(request), _) => {
                 if matches!(request.purpose, Purpose::Active(_)) {
@@ -143,22 +142,21 @@ impl OpenStream {
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
             }
-            (
-                Response::Snapshots(run) | Response::VerifiedSnapshots(run),
-                Request::Snapshots(request),
-                receiver,
-            ) => {
+            (Response::Snapshots(run), Request::Snapshots(request), receiver) => {
                 let is_from_holder =
                     !(inputs.config.is_peer_archive || peer.is_gateway) && run.boards.is_subset(&peer.active);
-                let options =
-                    StagingOptions { is_unverified, replaces_newer: request.replaces_newer, is_from_holder };
+                let options = StagingOptions {
+                    defect: run.defect,
+                    replaces_newer: request.replaces_newer,
+                    is_from_holder,
+                };
                 let deferred = match std::mem::replace(receiver, Receiver::None) {
                     Receiver::Snapshots(mut previous, mut deferred) => {
                         previous.deliver_pieces(&mut deferred, &mut channel.deliveries);
                         deferred
                     }
-                    _ if stream == Stream::VERIFIED_SNAPSHOTS => {
-                        DeferredPieces::new(state.collect_awaited_unverified_boards())
+                    _ if stream == Stream::REPLACING_SNAPSHOTS => {
+                        DeferredPieces::new(state.collect_awaited_defective_snapshots())
                     }
                     _ => DeferredPieces::new(BoardSet::default()),
                 };

@@ -135,7 +135,7 @@ fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request
             .iter()
             .any(needs_steps)
         && !state.is_gateway()
-        && !state.shows_written_off()
+        && state.accepts_differences()
         && state.lost_transfer_count < MAX_LOST_TRANSFER_COUNT;
     let purpose = ActiveBoards {
         is_gateway: state.is_gateway(),
@@ -145,7 +145,7 @@ fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request
         write_off_digest: state.compute_write_off_digest(),
         allows_dictionary: is_whole_scope
             && !hub.lock_scheduler().is_dictionary_suspect
-            && !state.shows_written_off(),
+            && state.accepts_differences(),
         min_transfer_count: state.volatile.min_coalesced_count.filter(|_| allows_transfer),
         resumption,
     };

@@ -166,8 +166,7 @@ impl<'a> Plan<'a> {
         let state = self.inputs.state;
         self.active.is_some_and(|active| active.write_off_digest == state.compute_write_off_digest())
             && !self.scope.is_empty()
-            && !state.shows_written_off()
-            && state.has_verified_boards(&self.scope)
+            && state.has_exact_boards(&self.scope)
             && self.target.is_subset(&state.visible)
             && (state.is_archive || self.scope.is_subset(&state.active))
             && state.visible.difference(&self.base).is_subset(&self.covered)
@@ -252,8 +251,7 @@ impl<'a> Plan<'a> {
         // They also follow this device's other boards, so the requester's next commit would wait for those.
         if heads.count_ranges() > self.inputs.get_tuning().max_exact_head_count.max(own_heads.count_ranges())
             && self.scope.is_subset(&state.active)
-            && !state.shows_written_off()
-            && state.has_verified_boards(&state.active)
+            && state.has_exact_boards(&state.active)
             && own_heads.is_subset(cut)
             && cut.is_subset(&state.visible.union(&self.base))
         {

@@ -14,7 +14,7 @@ use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length}
 use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
-use crate::state::{Origin, Piece};
+use crate::state::{BoardSource, Defect, Origin, Piece, STORE_FORMAT_VERSION};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -42,8 +42,7 @@ struct Part {
     piece: Piece,
     /// Whether it is the slots of one id, which are large. Other writes to the board do not change its frame, so its chunks resume.
     is_large: bool,
-    /// Whether the peer is told that it is verified.
-    is_verified: bool,
+    defect: Option<Defect>,
 }
 
 impl SnapshotSource {
@@ -76,31 +75,29 @@ impl SnapshotSource {
             && (!adds_entries(&origins[&own_origin_id])
                 || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
         let serves_active = is_urgent || !state.expects_snapshots();
-        let mut boards = Vec::new();
+        let (mut boards, withheld) = (Vec::new(), state.select_withheld_boards(&request.boards));
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             let serves_staged = !state.is_archive
-                && (state.shows_written_off() || (is_held && needs_staged))
+                && (withheld.contains(board) || (is_held && needs_staged))
                 && state.snapshots.get_complete_boards().contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, is_verified) = if (serves_active
-                && state.active.contains(board)
-                && !serves_staged)
+            let (mut pieces, source) = if (serves_active && state.active.contains(board) && !serves_staged)
                 || (state.is_archive && is_held)
             {
-                // Until it has new snapshots, a tablet may show the effects of written-off entries.
-                let piece = (!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id));
-                (Vec::from_iter(piece), !state.added.unverified.active.contains(board))
+                let piece = (!withheld.contains(board)).then(|| state.create_piece(board, own_origin_id));
+                (Vec::from_iter(piece), BoardSource::Shown)
             } else {
                 let kept = state.snapshots.list_complete(board);
                 let count_dots = |kept: &&[Piece]| state.snapshots.get_cut(&kept[0]).count_dots();
                 let pieces =
                     kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
-                let is_retained = state.snapshots.is_retained(board, pieces);
-                (pieces.to_vec(), !state.added.unverified.has_snapshot(board, is_retained))
+                (pieces.to_vec(), state.snapshots.get_source(board, pieces))
             };
-            let is_verified = state.is_archive || (is_verified && !state.predates_format_5());
-            if stream == Stream::VERIFIED_SNAPSHOTS && !is_verified {
+            let is_unmarked = state.predates_format_5() && !state.is_archive;
+            let defect =
+                state.replacements.get_defect(board, source).or(is_unmarked.then_some(Defect::Unverified));
+            if stream == Stream::REPLACING_SNAPSHOTS && defect.is_some() {
                 continue;
             }
             if let Some(&resume_id) = resume_ids.get(&board) {
@@ -108,7 +105,7 @@ impl SnapshotSource {
                 pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
             }
             if !pieces.is_empty() && (!is_held || pieces.iter().any(&mut is_newer)) {
-                boards.push((board, pieces, is_verified));
+                boards.push((board, pieces, defect));
             }
         }
         // The latest snapshots get the room, or a stale holder's would keep them out of a small relay.
@@ -138,7 +135,7 @@ impl SnapshotSource {
         }
         let mut parts = VecDeque::new();
         let name_stamps = LazyCell::new(|| load_name_stamps(inputs.store));
-        for (board, pieces, is_verified) in boards {
+        for (board, pieces, defect) in boards {
             // A peer that has the board needs only its first name, which shows if a rename is written off.
             let mut name = if request.held_boards.contains(board) {
                 state.get_first_name(board).filter(|_| !name_stamps.contains_key(&board)).map(str::to_owned)
@@ -146,11 +143,13 @@ impl SnapshotSource {
                 state.names.get(&board).map(|name| name.to_string())
             };
             for (piece, is_large) in pieces.into_iter().flat_map(divide_piece) {
-                parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
+                parts.push_back(Part { board, name: name.take(), piece, is_large, defect });
             }
         }
         let cache_key = (!peer.partial_frames.is_empty()).then_some(CacheKey::LargePiece(inputs.config.peer));
-        let cached: Option<LargePiece> = cache_key.and_then(|key| key.load_value(inputs.store));
+        let cached = cache_key
+            .and_then(|key| key.load_value::<LargePiece>(inputs.store))
+            .filter(|kept| kept.store_format == STORE_FORMAT_VERSION);
         let find_piece = |(hash, _): &(u64, u32)| {
             large_pieces.find_piece(*hash).or_else(|| cached.clone().filter(|kept| kept.frame_hash == *hash))
         };
@@ -161,7 +160,7 @@ impl SnapshotSource {
             })
         {
             origins.insert(kept.piece.origin_id, kept.origin);
-            (part.piece, part.is_verified) = (kept.piece, part.is_verified && kept.is_verified);
+            (part.piece, part.defect) = (kept.piece, part.defect.max(kept.defect));
         }
         Self {
             large_pieces,
@@ -193,7 +192,7 @@ impl SnapshotSource {
             length <= max_length
                 && !last.is_large
                 && !next.is_large
-                && last.is_verified == next.is_verified
+                && last.defect == next.defect
                 && last.piece.origin_id == next.piece.origin_id
                 && last.board < next.board
         }) {
@@ -206,6 +205,7 @@ impl SnapshotSource {
             ..TransferContext::default()
         };
         let run = SnapshotRun {
+            defect: parts[0].defect,
             cut: origin.cut.clone().into(),
             archived: origin.cut.intersection(&self.archived).into(),
             stamp: origin.stamp,
@@ -220,10 +220,8 @@ impl SnapshotSource {
         let source = pieces.into_iter().map(|(board, piece)| {
             (board, piece.slots.select_range(&piece.start, piece.end.as_deref()).to_difference(board).into())
         });
-        let response =
-            if parts[0].is_verified { Response::VerifiedSnapshots(run) } else { Response::Snapshots(run) };
         self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
-        Some(response)
+        Some(Response::Snapshots(run))
     }
 }
 
@@ -238,7 +236,7 @@ impl Source for SnapshotSource {
         {
             channel.progress.count_sent(0, frame.as_bytes().len());
             let response = Response::Slots(frame);
-            if let Some(&Part { board, ref piece, is_large: true, is_verified, .. }) = parts.front() {
+            if let Some(&Part { board, ref piece, is_large: true, defect, .. }) = parts.front() {
                 let large = LargePiece {
                     frame_hash: hash_response(&response),
                     board,
@@ -247,7 +245,8 @@ impl Source for SnapshotSource {
                         ..piece.clone()
                     },
                     origin: self.origins[&piece.origin_id].clone(),
-                    is_verified,
+                    defect,
+                    store_format: STORE_FORMAT_VERSION,
                 };
                 if let Some((key, _)) =
                     self.cache_slot.take().filter(|(_, hash)| *hash != Some(large.frame_hash))

@@ -295,8 +295,8 @@ impl Frame {
 pub(super) struct Stream(pub u8);
 
 impl Stream {
-    /// A sender omits the unverified snapshots on it.
-    pub const VERIFIED_SNAPSHOTS: Self = Self(23);
+    /// A sender omits the defective snapshots on it.
+    pub const REPLACING_SNAPSHOTS: Self = Self(23);
 
     /// Whether users wait for it. The other streams are relay data, which is subject to the link's window.
     pub fn is_urgent(self) -> bool {
@@ -413,8 +413,6 @@ pub(super) enum Response {
     End {
         has_more: bool,
     },
-    /// Like `Snapshots`, for those that no tablet or gateway of release 0.4.0 has had. An archive has no others.
-    VerifiedSnapshots(SnapshotRun),
     Renames(Vec<(BoardId, Stamp, String)>),
 }
 
@@ -491,6 +489,8 @@ pub(super) struct SnapshotRun {
     pub boards: SetRef<BoardSet>,
     /// The range of item ids of each board of which the run has only a part.
     pub ranges: Vec<(BoardId, String, Option<String>)>,
+    /// What the boards inherit that are shown from these snapshots.
+    pub defect: Option<crate::state::Defect>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -596,7 +596,7 @@ impl Response {
                     [scope, common_scope].into_iter().for_each(|boards| visitor.visit_boards(boards));
                 }
             }
-            Self::Snapshots(run) | Self::VerifiedSnapshots(run) => {
+            Self::Snapshots(run) => {
                 visitor.visit_cut(&mut run.archived);
                 visitor.visit_cut(&mut run.cut);
                 visitor.visit_dots(&mut run.write_offs);

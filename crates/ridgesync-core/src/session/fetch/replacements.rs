@@ -1,4 +1,4 @@
-//! The request for the snapshots that replace unverified boards. `state::verification` explains those.
+//! The request for the snapshots that replace defective boards. `state::replacements` explains those.
 
 use super::needs::Situation;
 use super::requests::request_snapshots;
@@ -6,10 +6,10 @@ use crate::DotSet;
 use crate::session::channel::Inputs;
 use crate::session::wire::{Request, Stream};
 
-/// Asks for the unverified boards that the log can bring from the peer's cut to the visible one.
-pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Option<Request> {
+/// Asks for the defective boards that the log can bring from the peer's cut to the visible one.
+pub fn request_replacements(_: Stream, situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
-    let boards = state.collect_unverified_boards().difference(&round.snapshot_boards);
+    let boards = state.collect_defective_copies().difference(&round.snapshot_boards);
     // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
     if boards.is_empty()
         || situation.open_streams.first().is_some_and(|open| open.is_urgent())
@@ -24,5 +24,7 @@ pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Optio
         false => state.visible.difference(&peer.visible).difference(&state.whole),
     };
     let boards = boards.difference(&state.coverage.find_uncovered_boards(&boards, &replayed));
+    // The snapshots of a group can take several meetings.
+    let boards = boards.difference(&state.find_ready_replacements());
     request_snapshots(state, &boards, Default::default(), u64::MAX)
 }

@@ -1,0 +1,94 @@
+//! Replaces the boards that `state::replacements` has marked: from the log where that has their history, and otherwise
+//! from snapshots.
+
+use super::Replica;
+use crate::items::Slot;
+use crate::state::{BoardSource, Event, State};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, DotSet};
+
+/// The fields of an [`Event::Installed`].
+type Installation = (Vec<(BoardId, BoardSource)>, DotSet);
+
+impl<S: Store> Replica<S> {
+    /// Replaces in one step the marked boards that can be replaced now. Returns whether the state changed.
+    pub(super) fn replace_boards(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let Some((boards, added)) = plan_rebase(state).or_else(|| plan_at_visible_cut(state)) else {
+            return Ok(false);
+        };
+        let truncated = self.find_truncated_snapshots(&boards, &added)?;
+        self.record(match truncated.is_empty() {
+            true => Event::Installed { boards, added },
+            false => Event::SnapshotsDropped { staged: truncated, retained: BoardSet::default() },
+        })?;
+        Ok(true)
+    }
+
+    /// The defective snapshots among `sources` that would remove an item which their board shows. A slot is never removed
+    /// and keeps the stamp of its create, unless that create counts as empty.
+    fn find_truncated_snapshots(
+        &self,
+        sources: &[(BoardId, BoardSource)],
+        added: &DotSet,
+    ) -> Result<BoardSet, StoreError> {
+        let state = &self.state;
+        let is_defective = |&&(board, source): &&(BoardId, BoardSource)| {
+            source == BoardSource::Staged && state.replacements.get_defect(board, source).is_some()
+        };
+        let defective: BoardSet = sources.iter().filter(is_defective).map(|(board, _)| *board).collect();
+        let checked = defective.difference(&state.select_withheld_boards(&defective));
+        if checked.is_empty() {
+            return Ok(checked);
+        }
+        let mut trial = state.clone();
+        trial
+            .apply_event(Event::Installed { boards: sources.to_vec(), added: added.clone() }, &self.store)?;
+        let is_created = |slot: &Slot| slot.parse().content.created != Default::default();
+        let is_truncated = |board: &BoardId| {
+            let mut items = state.boards[board].slots().filter(|slot| slot.is_located() && is_created(slot));
+            items.any(|slot| !trial.boards[board].get_slot_by_key(slot.key()).is_some_and(is_created))
+        };
+        Ok(checked.iter().filter(is_truncated).collect())
+    }
+}
+
+/// Takes all active boards to the cut of their staged snapshots.
+fn plan_rebase(state: &State) -> Option<Installation> {
+    if !state.has_begun_rebase() {
+        return None;
+    }
+    let cut = state.find_rebase_cut();
+    let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
+    if !replaced.is_subset(state.snapshots.get_complete_boards())
+        || (added.is_empty() && !state.shows_written_off())
+        || !added.difference(&state.archived).is_subset(&state.whole)
+    {
+        return None;
+    }
+    let mut sources = state.choose_snapshots(&replaced, &cut);
+    if sources.len() < replaced.len() {
+        return None;
+    }
+    let rebuilt = BoardSet::union_all(state.list_replacement_groups());
+    for board in state.active.difference(&replaced).iter() {
+        sources.push((board, if rebuilt.contains(board) { BoardSource::Log } else { BoardSource::Shown }));
+    }
+    Some((sources, added))
+}
+
+/// Replaces each marked board that has a source without a defect, unless another board of its group has none.
+fn plan_at_visible_cut(state: &State) -> Option<Installation> {
+    let marked = state.collect_defective_boards().union(&state.select_withheld_boards(&state.active));
+    // An archive may have the reissue of a written-off entry. A rebase shows that in the step which removes the original.
+    if marked.is_empty() || (state.shows_written_off() && !state.is_archive && !state.archived.is_empty()) {
+        return None;
+    }
+    let rebuilt = state.find_rebuildable_boards(&marked, &state.visible);
+    let ready = rebuilt.union(&state.find_ready_replacements());
+    let incomplete = state.list_replacement_groups().into_iter().filter(|group| !group.is_subset(&ready));
+    let boards = ready.difference(&BoardSet::union_all(incomplete));
+    let get_source = |board| if rebuilt.contains(board) { BoardSource::Log } else { BoardSource::Staged };
+    (!boards.is_empty())
+        .then(|| (boards.iter().map(|board| (board, get_source(board))).collect(), DotSet::new()))
+}
