@@ -44,7 +44,7 @@ pub struct NodeConfig {
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
     /// Peers send keep-alives, and the default outlasts them plus a 70 s satellite stall. The protocol itself ends a
     /// session after 100 s of silence, so a longer timeout applies only to handshakes. An idle uplink has fewer
-    /// keep-alives, and always times out after 250 s.
+    /// keep-alives, and always times out after 120 s.
     pub silence_timeout: Duration,
 }
 
@@ -82,6 +82,9 @@ pub struct PeerConfig {
     /// and its neighborhood need.
     #[serde(default)]
     pub metered: bool,
+    /// Whether the link is local whatever its rate and round trip, unless either side declares it metered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub local: bool,
     /// Whether relay data includes the fleet's whole archived history also on an uplink.
     #[serde(default)]
     pub courier: bool,
@@ -90,7 +93,7 @@ pub struct PeerConfig {
 impl PeerConfig {
     /// A peer from which relay data is downloaded too.
     pub fn new(address: impl Into<String>) -> Self {
-        Self { address: address.into(), relay: true, metered: false, courier: false }
+        Self { address: address.into(), relay: true, metered: false, local: false, courier: false }
     }
 
     /// Checks that `address` has the form `HOST:PORT`.
@@ -111,6 +114,8 @@ pub struct SyncOptions {
     /// Whether the link is an uplink whatever its rate. An uplink carries only the archived history that this device
     /// and its neighborhood need.
     pub metered: bool,
+    /// Whether the link is local whatever its rate and round trip, unless either side declares it metered.
+    pub local: bool,
     /// Whether relay data includes the fleet's whole archived history also on an uplink.
     pub courier: bool,
 }
@@ -118,7 +123,7 @@ pub struct SyncOptions {
 impl Default for SyncOptions {
     /// One meeting that relays.
     fn default() -> Self {
-        Self { relay: true, names: false, live: false, metered: false, courier: false }
+        Self { relay: true, names: false, live: false, metered: false, local: false, courier: false }
     }
 }
 

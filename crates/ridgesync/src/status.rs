@@ -201,7 +201,10 @@ pub struct SessionStatus {
     pub bytes_sent: u64,
     /// TCP payload bytes, TLS included.
     pub bytes_received: u64,
-    /// Whether this device's boards have caught up with the peer.
+    /// Whether nothing has arrived for 45 s, although the peer sends keep-alives. The link may be down.
+    #[serde(default)]
+    pub is_silent: bool,
+    /// Whether this device's boards have caught up with the peer. It is `false` while `is_silent`.
     pub is_current: bool,
     /// Whether each side has received all that it requests of what the other had at the start.
     pub is_complete: bool,

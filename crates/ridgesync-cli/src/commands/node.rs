@@ -35,6 +35,14 @@ pub struct NodeArguments {
         value_delimiter = ','
     )]
     metered_peers: Vec<String>,
+    /// As --peer, and treat the link as a local network at any rate and round trip
+    #[arg(
+        long = "local-peer",
+        value_name = "HOST:PORT",
+        env = "RIDGESYNC_LOCAL_PEER",
+        value_delimiter = ','
+    )]
+    local_peers: Vec<String>,
     /// Download the fleet's archived history also on uplinks, to carry it to tablets that have none
     #[arg(long, env = "RIDGESYNC_COURIER", value_parser = FalseyValueParser::new())]
     courier: bool,
@@ -84,6 +92,12 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
             .metered_peers
             .into_iter()
             .map(|address| PeerConfig { metered: true, ..PeerConfig::new(address) }),
+    );
+    config.peers.extend(
+        arguments
+            .local_peers
+            .into_iter()
+            .map(|address| PeerConfig { local: true, ..PeerConfig::new(address) }),
     );
     config.is_courier = arguments.courier;
     config.is_discovery_enabled = !arguments.no_discovery;

@@ -153,6 +153,12 @@ fn describe_missing(status: &NodeStatus) -> Vec<String> {
 
 fn describe_peers(status: &NodeStatus) -> Vec<String> {
     let sessions = status.sessions.iter().map(|session| {
+        if session.is_silent {
+            return format!(
+                "{}: not answering at {}, so the link may be down",
+                session.peer_name, session.address
+            );
+        }
         let progress = if session.is_current { "caught up" } else { "catching up" };
         format!("{}: connected at {}, {progress}", session.peer_name, session.address)
     });

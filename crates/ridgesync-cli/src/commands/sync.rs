@@ -30,6 +30,9 @@ pub struct SyncArguments {
     /// Treat the link as an uplink at any rate: leave out the fleet's archived history
     #[arg(long)]
     metered: bool,
+    /// Treat the link as a local network at any rate and round trip
+    #[arg(long, conflicts_with = "metered")]
+    local: bool,
     /// Download the fleet's archived history also on an uplink
     #[arg(long, conflicts_with = "no_relay")]
     courier: bool,
@@ -39,8 +42,9 @@ pub struct SyncArguments {
 }
 
 pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
-    let SyncArguments { address, no_relay, names, metered, courier, join } = arguments;
-    let request = SyncRequest { address, relay: Some(!no_relay), names, metered, courier, join, live: false };
+    let SyncArguments { address, no_relay, names, metered, local, courier, join } = arguments;
+    let request =
+        SyncRequest { address, relay: Some(!no_relay), names, metered, local, courier, join, live: false };
     let report = thread::scope(|scope| {
         let (done_sender, done_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {

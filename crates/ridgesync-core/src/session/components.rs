@@ -504,13 +504,11 @@ impl Components {
     /// Adds an acknowledgement if one is due.
     pub fn take_output(&mut self, now: Time) -> Option<Vec<u8>> {
         let channel = &mut self.channel;
-        if let Some(byte_count) = channel.link.take_ack(
-            !channel.output.is_empty(),
-            self.fetch.is_awaiting_urgent(),
-            now.monotonic_ms,
-        ) {
+        if let Some(byte_count) = channel.link.take_ack(self.fetch.is_awaiting_urgent()) {
             let working_ms = channel.link.take_unreported_work();
             channel.send(Message::Ack(byte_count, working_ms));
+        } else if channel.output.is_empty() && now.monotonic_ms >= channel.link.get_keep_alive_ms() {
+            channel.output.extend(wire::KEEP_ALIVE_FRAME);
         }
         (!channel.output.is_empty()).then(|| {
             channel.link.record_write(

@@ -24,6 +24,8 @@ pub struct SessionConfig {
     pub requests_renames: bool,
     /// Whether the operator has declared the link metered, which makes it an uplink at any rate.
     pub is_metered: bool,
+    /// Whether the operator has declared the link local. That holds at any rate, unless either side declares it metered.
+    pub is_local: bool,
     /// If false, the host ends the session once it is complete, so it starts no round after that.
     pub is_live: bool,
     /// Whether the peer has the same [`CODEC_VERSION`](crate::codec::CODEC_VERSION). If not, the session uses the
@@ -46,6 +48,7 @@ impl SessionConfig {
             requests_known_names: false,
             requests_renames: false,
             is_metered: false,
+            is_local: false,
             is_live: true,
             has_common_codec: true,
             round_trip_ms: 0,

@@ -67,6 +67,9 @@ pub struct Session {
 }
 
 impl Session {
+    /// A session that is polled sends something at least this often.
+    pub const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = link::IDLE_KEEP_ALIVE_INTERVAL_MS;
+
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);

@@ -35,7 +35,7 @@ impl Opening {
             features: 0,
             relay: inputs.is_relaying(),
             is_courier: config.is_courier,
-            is_metered: config.is_metered,
+            declared_class: config.into(),
             notice_digest: compute_notice_digest(state),
             partial_frame: partial_frames.first().copied(),
             archive_time_s: state.is_archive.then_some(now.wall_s),
@@ -61,9 +61,7 @@ impl Opening {
     }
 
     pub fn receive_hello(hello: Hello, peer: &mut Peer, channel: &mut Channel) {
-        if hello.is_metered {
-            channel.link.declare_metered();
-        }
+        channel.link.declare_class(hello.declared_class);
         peer.partial_frames.extend(hello.partial_frame);
         peer.hello = Some(hello);
     }

@@ -1,5 +1,7 @@
 //! Concurrent connections between the devices of a [`Fleet`]. Each device keeps its hub between them.
 
+use std::collections::VecDeque;
+
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig, Work};
 
@@ -27,14 +29,17 @@ pub struct Link {
     sessions: [Session; 2],
     /// The bytes on their way to each side.
     in_flight: [Vec<u8>; 2],
+    /// The writes that enter `in_flight` after `latency_ms`, each with that time.
+    delayed: [VecDeque<(u64, Vec<u8>)>; 2],
+    pub latency_ms: u64,
     /// The bytes delivered in both directions.
     pub byte_count: usize,
     /// Until then the listener sends only keep-alives.
     pub queued_until_ms: u64,
     /// Whether it delivers nothing.
     pub is_stalled: bool,
-    /// Whether it delivers at the rate of Wi-Fi, whatever the byte limit of the others.
-    is_local: bool,
+    /// Its rate, if that differs from the byte limit of the others.
+    pub bytes_per_tick: Option<usize>,
 }
 
 impl Link {
@@ -44,7 +49,8 @@ impl Link {
 
     /// The delivered bytes and those in flight.
     pub fn count_written_bytes(&self) -> usize {
-        self.byte_count + self.in_flight[0].len() + self.in_flight[1].len()
+        let delayed = self.delayed.iter().flatten().map(|(_, bytes)| bytes);
+        self.byte_count + delayed.chain(&self.in_flight).map(Vec::len).sum::<usize>()
     }
 
     pub fn allow_listener_work(&mut self, work: Option<Work>) {
@@ -83,10 +89,12 @@ impl Network {
             devices,
             sessions,
             in_flight: Default::default(),
+            delayed: Default::default(),
+            latency_ms: 0,
             byte_count: 0,
             queued_until_ms: 0,
             is_stalled: false,
-            is_local: round_trip_ms < TICK_MS,
+            bytes_per_tick: (round_trip_ms < TICK_MS).then_some(WIFI_BYTES_PER_TICK),
         });
     }
 
@@ -114,8 +122,12 @@ impl Network {
                 for link in self.links.iter_mut().filter(|link| !link.is_stalled) {
                     let (replica, session) =
                         (&mut self.fleet.replicas[link.devices[side]], &mut link.sessions[side]);
-                    let length = if link.is_local { WIFI_BYTES_PER_TICK } else { byte_limit }
-                        .min(link.in_flight[side].len());
+                    while let Some((_, bytes)) =
+                        link.delayed[side].pop_front_if(|(due_ms, _)| *due_ms <= now.monotonic_ms)
+                    {
+                        link.in_flight[side].extend(bytes);
+                    }
+                    let length = link.bytes_per_tick.unwrap_or(byte_limit).min(link.in_flight[side].len());
                     let input: Vec<u8> = link.in_flight[side].drain(..length).collect();
                     link.byte_count += length;
                     if length > 0 {
@@ -125,7 +137,7 @@ impl Network {
                     }
                     let mut output = Some(Vec::new());
                     while let Some(bytes) = output {
-                        link.in_flight[1 - side].extend(bytes);
+                        link.delayed[1 - side].push_back((now.monotonic_ms + link.latency_ms, bytes));
                         apply_deliveries(replica, session.take_deliveries(), now).unwrap();
                         let context = Context { view: &replica.view(), store: replica.store(), now };
                         output = match side == 1 && now.monotonic_ms < link.queued_until_ms {

@@ -56,7 +56,7 @@ export async function renderStatus(status) {
       status.peers.map((peer) =>
         createFigure(
           getDeviceName(peer) + (peer.is_archive ? " (archive)" : ""),
-          status.sessions.some((session) => session.peer === peer.device)
+          status.sessions.some((session) => session.peer === peer.device && !session.is_silent)
             ? "connected now"
             : formatAge(peer.last_met_s),
         ),
@@ -157,9 +157,10 @@ function createWarning(text) {
 /** @param {Session} session */
 function createSessionRow(session) {
   const progress = createElement("progress", { max: session.expected_entries || 1, value: session.entries_received });
+  const activity = session.is_complete ? "live" : progress;
   return createRow(
     isolateText(session.peer_name),
     [`${session.address}, ${formatTraffic(session)}`],
-    session.is_complete ? "live" : progress,
+    session.is_silent ? "not answering" : activity,
   );
 }

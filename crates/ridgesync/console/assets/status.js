@@ -11,6 +11,7 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {"sync" | "peer" | "discovered" | "accepted"} kind
  * @property {number} duration_ms
  * @property {boolean} is_complete
+ * @property {boolean} is_silent
  * @property {number} entries_received
  * @property {number} expected_entries
  * @property {number} bytes_sent

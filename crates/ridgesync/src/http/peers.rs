@@ -20,6 +20,7 @@ pub(super) async fn sync_with_peer(
         names: request.names,
         live: request.live,
         metered: request.metered,
+        local: request.local,
         courier: request.courier,
     };
     let meeting = state.node.sync_and_join(&request.address, &request.join, options);

@@ -385,6 +385,9 @@ pub struct SyncRequest {
     /// Treats the link as an uplink at any rate, which leaves out the fleet's archived history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub metered: bool,
+    /// Treats the link as local at any rate and round trip, unless either side declares it metered.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub local: bool,
     /// Downloads the fleet's archived history also on an uplink.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub courier: bool,

@@ -5,8 +5,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -16,6 +17,7 @@ use tokio::time::timeout;
 pub(crate) struct ByteCounts {
     sent: AtomicU64,
     received: AtomicU64,
+    last_read_at: Mutex<Option<Instant>>,
 }
 
 impl ByteCounts {
@@ -25,6 +27,11 @@ impl ByteCounts {
 
     pub(crate) fn get_received(&self) -> u64 {
         self.received.load(Ordering::Relaxed)
+    }
+
+    /// The time since the last read.
+    pub(crate) fn measure_silence(&self) -> Duration {
+        self.last_read_at.lock().map_or(Duration::ZERO, |read_at| read_at.elapsed())
     }
 }
 
@@ -83,6 +90,7 @@ impl AsyncRead for MeteredStream {
         let length_before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
         self.counts.received.fetch_add((buffer.filled().len() - length_before) as u64, Ordering::Relaxed);
+        *self.counts.last_read_at.lock() = Some(Instant::now());
         Poll::Ready(Ok(()))
     }
 }

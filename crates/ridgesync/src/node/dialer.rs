@@ -9,12 +9,14 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{Network, Node};
+use crate::net::Connection;
 use crate::session::SharedBoardNames;
 use crate::{Error, PeerConfig, PeerFailure, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Shorter than the kernel's, whose retries of a lost SYN grow to a minute apart.
+/// A live peer is dialed again after this long without an answer. The kernel's retries of a lost SYN grow to a minute
+/// apart, and a proxy that accepts a connection during an outage may never answer.
 const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -92,14 +94,24 @@ pub(super) async fn keep_peer_connected(
     let options = SyncOptions {
         relay: peer.relay,
         metered: peer.metered,
+        local: peer.local,
         courier: peer.courier,
         names: false,
         live: true,
     };
+    let record_failure = |code: &str, message: String| {
+        let mut failure = failure.lock();
+        if failure.as_ref().is_none_or(|previous| previous.message != message) {
+            tracing::warn!(address = peer.address, error = message, "no session with a live peer; retrying");
+        }
+        let since_s = failure.as_ref().map_or(network.host.clock.now().wall_s, |previous| previous.since_s);
+        *failure =
+            Some(PeerFailure { address: peer.address.clone(), code: code.to_owned(), message, since_s });
+    };
     let mut delay = MIN_RETRY_DELAY;
     loop {
         let start = Instant::now();
-        let (error, max_delay) = match network.endpoint.connect(&peer.address, PEER_CONNECT_TIMEOUT).await {
+        let (error, max_delay) = match connect_to_peer(&network, &peer.address, record_failure).await {
             Ok(connection) => {
                 let cancellation = cancellation.child_token();
                 let session =
@@ -119,22 +131,36 @@ pub(super) async fn keep_peer_connected(
             Err(error) => (Some((error.code(), error.to_string())), MAX_FAILURE_DELAY),
         };
         if let Some((code, message)) = error {
-            let mut failure = failure.lock();
-            if failure.as_ref().is_none_or(|previous| previous.message != message) {
-                tracing::warn!(
-                    address = peer.address,
-                    error = message,
-                    "no session with a live peer; retrying"
-                );
-            }
-            let since_s =
-                failure.as_ref().map_or(network.host.clock.now().wall_s, |previous| previous.since_s);
-            *failure =
-                Some(PeerFailure { address: peer.address.clone(), code: code.to_owned(), message, since_s });
+            record_failure(code, message);
         }
         delay = delay.min(max_delay);
         // The jitter spreads the tablets that one outage disconnected together.
         sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
         delay *= 2;
+    }
+}
+
+/// Dials `address` with the timeout of a single meeting. While that attempt has no answer, shorter ones run beside it.
+async fn connect_to_peer(
+    network: &Network,
+    address: &str,
+    record_failure: impl Fn(&str, String),
+) -> Result<Connection> {
+    let retry = async {
+        sleep(PEER_CONNECT_TIMEOUT).await;
+        let reason = format!("no answer in {} s", PEER_CONNECT_TIMEOUT.as_secs());
+        let mut result = Err(Error::Connect { address: address.to_owned(), reason });
+        let mut ticks = interval(MAX_UNREACHABLE_DELAY);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while let Err(error @ Error::Connect { .. }) = &result {
+            record_failure(error.code(), error.to_string());
+            ticks.tick().await;
+            result = network.endpoint.connect(address, PEER_CONNECT_TIMEOUT).await;
+        }
+        result
+    };
+    tokio::select! {
+        result = network.endpoint.connect(address, network.host.silence_timeout) => result,
+        result = retry => result,
     }
 }

@@ -322,10 +322,13 @@ impl Node {
         Ok(SyncReport { waiting, ..report })
     }
 
-    /// A meeting at the address of a metered live peer uses the same link.
+    /// A meeting at the address of a live peer uses the same link.
     fn apply_link_settings(&self, address: &str, options: SyncOptions) -> SyncOptions {
-        let is_metered = self.0.live_peers.lock().get(address).is_some_and(|peer| peer.config.metered);
-        SyncOptions { metered: options.metered || is_metered, ..options }
+        self.0.live_peers.lock().get(address).map_or(options, |peer| SyncOptions {
+            metered: options.metered || peer.config.metered,
+            local: options.local || peer.config.local,
+            ..options
+        })
     }
 
     /// Keeps a live session with `peer` until it is removed or the node stops. Replaces a live peer with the

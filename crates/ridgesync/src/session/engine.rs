@@ -49,7 +49,7 @@ pub(super) struct CallOutcome {
 
 impl Engine {
     pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
-        let SyncOptions { names, live, metered, courier, .. } = handle.options;
+        let SyncOptions { names, live, metered, local, courier, .. } = handle.options;
         let peer_board_names = handle.peer_board_names.get().cloned();
         let config = SessionConfig {
             relay,
@@ -58,6 +58,7 @@ impl Engine {
             requests_known_names: peer_board_names.as_ref().is_some_and(|shared| !shared.has_only_renames),
             requests_renames: peer_board_names.as_ref().is_some_and(|shared| shared.has_only_renames),
             is_metered: metered,
+            is_local: local,
             is_live: live,
             has_common_codec: handle.has_common_codec,
             round_trip_ms: handle.round_trip.as_millis() as u64,

@@ -6,8 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ridgesync_core::BoardId;
-use ridgesync_core::Progress;
+use ridgesync_core::{BoardId, Progress, Session};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -17,6 +16,9 @@ use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Tot
 
 /// A further session of one peer ends its oldest, which is most likely on a link that has gone silent.
 const MAX_SESSIONS_PER_PEER: usize = 16;
+
+/// One and a half of the longest keep-alive interval.
+const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(Session::MAX_KEEP_ALIVE_INTERVAL_MS * 3 / 2);
 
 /// One session, as other tasks see it.
 pub(crate) struct SessionHandle {
@@ -67,6 +69,7 @@ impl SessionHandle {
 
     pub(crate) fn get_status(&self) -> SessionStatus {
         let progress = &self.state.borrow().progress;
+        let is_silent = self.counts.measure_silence() >= MIN_REPORTED_SILENCE;
         SessionStatus {
             peer: self.peer.device,
             peer_name: self.peer.name.clone(),
@@ -79,7 +82,8 @@ impl SessionHandle {
             round_trip_ms: self.round_trip.as_millis() as u64,
             bytes_sent: self.counts.get_sent(),
             bytes_received: self.counts.get_received(),
-            is_current: progress.is_current,
+            is_silent,
+            is_current: progress.is_current && !is_silent,
             is_complete: progress.is_complete,
             entries_sent: progress.entries_sent,
             entries_received: progress.entries_received,

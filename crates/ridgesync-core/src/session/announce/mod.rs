@@ -13,7 +13,6 @@ pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
-use super::link::IDLE_KEEP_ALIVE_INTERVAL_MS;
 use super::sets::{Encoding, WireSet};
 use super::wire::{Inventory, Message, Push};
 use super::work::{PendingWork, Work};
@@ -22,10 +21,9 @@ use crate::store::StoreError;
 use crate::view::ViewId;
 use crate::{BoardSet, DecodeError, Delivery, DotSet};
 
-/// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink. The last is below the
-/// keep-alive interval of an idle uplink, so that one message serves for both.
+/// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink.
 const LOCAL_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
-const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, IDLE_KEEP_ALIVE_INTERVAL_MS - 1_000];
+const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, 159_000];
 
 /// An archive sends an inventory at least this often, which renews the age of the peer's boards.
 const AGE_INTERVAL_MS: u64 = UPLINK_INTERVALS_MS[2];

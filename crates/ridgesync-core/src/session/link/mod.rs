@@ -7,13 +7,15 @@ mod window;
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
 use self::meter::{MIN_LOCAL_BYTES_PER_S, RateMeter};
 use self::window::{Sample, Window};
 use super::config::SessionConfig;
 
 /// The keep-alive interval while a request is open or the link is local, and that of an idle uplink.
 const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
-pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 160_000;
+pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 30_000;
 
 /// The shortest keep-alive interval, while a response is postponed.
 const POSTPONED_ACK_INTERVAL_MS: u64 = 1_000;
@@ -51,9 +53,28 @@ const MAX_CAMP_ROUND_TRIP_MS: u64 = 30;
 const MIN_BULK_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_BULK_FRAME_LENGTH: usize = 512 << 10;
 
+/// The class that an operator has given a link. Of two, the greater holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum DeclaredClass {
+    #[default]
+    None,
+    Local,
+    Metered,
+}
+
+impl From<&SessionConfig> for DeclaredClass {
+    fn from(config: &SessionConfig) -> Self {
+        match (config.is_metered, config.is_local) {
+            (true, _) => Self::Metered,
+            (false, true) => Self::Local,
+            (false, false) => Self::None,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Link {
-    is_metered: bool,
+    declared: DeclaredClass,
     /// Whether the link is an uplink by the latest measurement of either side.
     measured: Option<bool>,
     /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
@@ -99,8 +120,8 @@ impl Link {
         // A short round trip proves a high rate, and a long one proves nothing.
         let is_fast = HANDSHAKE_LENGTH * 1_000 >= MIN_LOCAL_BYTES_PER_S * config.round_trip_ms;
         let presumed = is_archive != config.is_peer_archive && !is_fast;
-        Self {
-            is_metered: config.is_metered,
+        let mut link = Self {
+            declared: DeclaredClass::None,
             measured: None,
             presumed,
             local_link_count: 0,
@@ -109,7 +130,7 @@ impl Link {
             total_working_ms: 0,
             is_limited_by_work: false,
             unreported_working_ms: 0,
-            window: Window::new(presumed || config.is_metered),
+            window: Window::new(presumed),
             min_round_trip_ms: config.round_trip_ms,
             in_flight: VecDeque::new(),
             sent_bytes: 0,
@@ -121,17 +142,27 @@ impl Link {
             last_received_ms: now_ms,
             last_sent_ms: now_ms,
             busy_since_ms: Some(now_ms),
-        }
+        };
+        link.declare_class(config.into());
+        link
     }
 
     /// Whether the link is treated as scarce and shared.
     pub fn is_uplink(&self) -> bool {
-        self.is_metered || self.measured.unwrap_or(self.presumed)
+        self.get_known_class().unwrap_or(self.presumed)
     }
 
     /// Whether that is declared or measured. Only then is the fleet's archived history left out.
     pub fn is_known_uplink(&self) -> bool {
-        self.is_metered || self.measured == Some(true)
+        self.get_known_class() == Some(true)
+    }
+
+    /// Whether the link is an uplink, if that is declared or measured.
+    fn get_known_class(&self) -> Option<bool> {
+        match self.declared {
+            DeclaredClass::None => self.measured,
+            declared => Some(declared == DeclaredClass::Metered),
+        }
     }
 
     /// Whether the link has been measured as local, or is one of many with a short round trip, as on a camp's Wi-Fi.
@@ -141,9 +172,11 @@ impl Link {
         !self.is_uplink() && (self.measured.is_some() || is_in_camp)
     }
 
-    pub fn declare_metered(&mut self) {
-        self.is_metered = true;
-        self.window = Window::new(true);
+    pub fn declare_class(&mut self, class: DeclaredClass) {
+        if class > self.declared {
+            self.declared = class;
+            self.window = Window::new(self.is_uplink());
+        }
     }
 
     /// Adopts a measurement, and returns whether it is news.
@@ -198,8 +231,8 @@ impl Link {
     }
 
     /// The byte count to acknowledge, if an acknowledgement is due. `is_urgent` says that an urgent response is open.
-    pub fn take_ack(&mut self, has_output: bool, is_urgent: bool, now_ms: u64) -> Option<u64> {
-        let is_known = self.is_metered || self.measured.is_some();
+    pub fn take_ack(&mut self, is_urgent: bool) -> Option<u64> {
+        let is_known = self.get_known_class().is_some();
         let interval_bytes = if !self.is_uplink() {
             LOCAL_ACK_INTERVAL_BYTES
         } else if is_urgent && is_known {
@@ -208,8 +241,7 @@ impl Link {
             ACK_INTERVAL_BYTES
         };
         let is_due = std::mem::take(&mut self.is_ack_due)
-            || self.received_bytes - self.reported_bytes >= interval_bytes
-            || (!has_output && now_ms >= self.get_keep_alive_ms());
+            || self.received_bytes - self.reported_bytes >= interval_bytes;
         is_due.then(|| {
             self.reported_bytes = self.received_bytes;
             self.received_bytes

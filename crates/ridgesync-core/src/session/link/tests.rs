@@ -96,7 +96,7 @@ fn occasional_short_writes_do_not_make_a_local_link_an_uplink() {
     for now_ms in (0..60_000).step_by(2_000) {
         sender.record_write(1_200, true, now_ms);
         receiver.record_received(1_200, now_ms + 1);
-        if let Some(byte_count) = receiver.take_ack(true, false, now_ms + 1) {
+        if let Some(byte_count) = receiver.take_ack(false) {
             sender.record_ack(byte_count, now_ms + 2);
         }
     }
@@ -141,4 +141,14 @@ fn one_pause_among_prompt_acknowledgements_does_not_make_a_local_link_an_uplink(
         }
         assert_eq!(link.is_uplink(), expected, "delays_ms {delays_ms:?}");
     }
+}
+
+#[test]
+fn a_declared_class_overrides_the_measurement_and_metered_overrides_local() {
+    let mut link = create_link(true, 700);
+    link.declare_class(DeclaredClass::Local);
+    send_frames(&mut link, &mut 0, (20_000, 700), false);
+    assert!(!link.is_uplink() && !link.is_known_uplink());
+    [DeclaredClass::Metered, DeclaredClass::Local].into_iter().for_each(|class| link.declare_class(class));
+    assert!(link.is_known_uplink());
 }

@@ -8,6 +8,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+use super::link::DeclaredClass;
 use crate::codec::SlotPosition;
 use crate::serialization::serialize;
 use crate::state::Age;
@@ -20,6 +21,9 @@ pub const PROTOCOL_VERSION: u32 = 6;
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
+/// A frame without a message, which the receiver skips.
+pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
+
 /// The number of variants of [`Message`].
 const MESSAGE_KIND_COUNT: u64 = 34;
 
@@ -28,7 +32,7 @@ pub(super) enum Message {
     /// The first message of each side.
     Hello(Hello),
     /// The number of bytes that the sender has received and processed, and on a local link the milliseconds for which it
-    /// has worked since its last `Ack`. Also the keep-alive.
+    /// has worked since its last `Ack`.
     Ack(u64, u32),
     /// The class of the link, by the sender's latest measurement.
     LinkMeasured {
@@ -107,8 +111,7 @@ pub(super) struct Hello {
     /// Whether the sender accepts relay data, and whether that includes all archived history on an uplink.
     pub relay: bool,
     pub is_courier: bool,
-    /// Whether the sender's operator has declared the link metered.
-    pub is_metered: bool,
+    pub declared_class: DeclaredClass,
     pub notice_digest: u32,
     /// The hash of a long response that the sender has in part, and the length of that part.
     pub partial_frame: Option<(u64, u32)>,
@@ -633,7 +636,7 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
         DecodeError::check_limit("the frame length", length, MAX_FRAME_LENGTH as u64)?;
         let Ok(bytes) = reader.read_bytes(length as usize) else { break };
         *input = reader.remaining;
-        if Reader::new(bytes).read_varint()? < MESSAGE_KIND_COUNT {
+        if !bytes.is_empty() && Reader::new(bytes).read_varint()? < MESSAGE_KIND_COUNT {
             return deserialize(bytes).map(Some);
         }
     }
