@@ -5,7 +5,8 @@ use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
 use crate::items::{
-    BoardState, Conflict, ConflictId, Counter, Effect, ItemKey, SliceOperation, Slot, list_current_conflicts,
+    Birth, BoardState, Conflict, ConflictId, Counter, Effect, ItemKey, SliceOperation, Slot,
+    list_current_conflicts,
 };
 use crate::serialization::compute_hash;
 use crate::state::State;
@@ -52,11 +53,15 @@ pub(crate) struct ConflictRecord<'a> {
 impl<'a> ConflictRecord<'a> {
     fn new(board: BoardId, slot: &'a Slot, conflict: Conflict) -> Self {
         let record = Self { board, identity: 0, slot, conflict };
-        let mut identity = compute_hash(&(record.compute_id_with(false), slot.key().birth.compute_hash()));
-        if let increase_count @ 1.. = record.count_increases() {
-            identity = compute_hash(&(identity, increase_count));
+        Self { identity: record.compute_identity(slot.key().birth), ..record }
+    }
+
+    fn compute_identity(&self, birth: Birth) -> u64 {
+        let identity = compute_hash(&(self.compute_id_with(false), birth.compute_hash()));
+        match self.count_increases() {
+            0 => identity,
+            increase_count => compute_hash(&(identity, increase_count)),
         }
-        Self { identity, ..record }
     }
 
     /// The counter that is below zero, if that is the conflict.
@@ -178,7 +183,11 @@ impl Acceptances {
             _ => [record.compute_id(); 2],
         };
         let by_id = ids.iter().filter_map(|id| self.by_id.get(id)).filter(|_| record.count_increases() == 0);
-        let stamps = by_id.chain(self.by_identity.get(&record.identity));
+        // The author of an acceptance can have shown the task before its translation.
+        let untranslated =
+            record.get_key().birth.is_translated().then(|| record.compute_identity(Birth::Unknown));
+        let identities = untranslated.iter().chain([&record.identity]);
+        let stamps = by_id.chain(identities.filter_map(|identity| self.by_identity.get(identity)));
         stamps.max().is_some_and(|&stamp| record.find_stamp() <= stamp)
     }
 }

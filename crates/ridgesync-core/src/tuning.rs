@@ -34,6 +34,8 @@ pub struct Tuning {
     /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the first
     /// has waited this long. With 0, a single request takes that path too.
     pub min_shared_wait_ms: u64,
+    /// After a full disk has prevented the translation of an earlier release's entries, the next attempt waits this long.
+    pub translation_retry_s: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
     /// One step of the search for the edits that retries have overwritten reads this many entries, so that sessions do not
@@ -57,6 +59,7 @@ impl Default for Tuning {
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
             min_shared_wait_ms: 1_000,
+            translation_retry_s: 600,
             max_unsummarized_notice_count: 16,
             max_retry_scan_count: 1 << 17,
         }
@@ -86,6 +89,7 @@ impl Tuning {
             // A small value would let one slow link use up another's meeting, which delivery checks do not allow for.
             max_planned_bytes: default.max_planned_bytes,
             min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
+            translation_retry_s: default.translation_retry_s,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
             max_retry_scan_count: default.max_retry_scan_count,
         }

@@ -1,5 +1,6 @@
 //! Traversals of the dependency graph: forward to extend a cut, backward to find a causal past.
 
+mod ancestry;
 mod heads;
 mod precedence;
 mod prefix;
@@ -9,8 +10,9 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
-pub(crate) use self::precedence::{select_outside_past, select_outside_proven_past};
+pub(crate) use self::precedence::select_outside_past;
 pub(crate) use self::prefix::select_prefix_by_stamp;
 use crate::store::{StoreError, StoreReader};
 use crate::{Cut, Dot, DotRange, DotSet, WriterId};

@@ -13,18 +13,6 @@ pub(crate) fn select_outside_past(
     candidates: &[(Dot, Stamp)],
     remaining_count: &mut u64,
 ) -> Result<Option<Vec<Dot>>, StoreError> {
-    select_outside_proven_past(store, head, candidates, remaining_count, |_| Ok(None))
-}
-
-/// Like [`select_outside_past`], but continues beyond a written-off entry with its predecessor and the result of
-/// `list_dependencies` for its dot, unless that is `None`.
-pub(crate) fn select_outside_proven_past(
-    store: &dyn StoreReader,
-    head: Dot,
-    candidates: &[(Dot, Stamp)],
-    remaining_count: &mut u64,
-    list_dependencies: impl Fn(Dot) -> Result<Option<Vec<Dot>>, StoreError>,
-) -> Result<Option<Vec<Dot>>, StoreError> {
     let get_predecessor = |dot: Dot| (dot.sequence > 1).then(|| Dot::new(dot.writer, dot.sequence - 1));
     let (mut open, mut visited, mut unvisited) = (candidates.to_vec(), HashSet::default(), vec![head]);
     loop {
@@ -39,20 +27,13 @@ pub(crate) fn select_outside_proven_past(
         let mut unknown_count = dots.count_dots();
         let Some(count) = remaining_count.checked_sub(unknown_count) else { return Ok(None) };
         *remaining_count = count;
-        let mut placeholders = Vec::new();
         store.scan_dots(&dots, &mut |entry| {
-            unknown_count -= u64::from(entry.is_whole());
             // The placeholder of a written-off entry has neither its stamp nor its dependencies.
-            if entry.stamp == Stamp::default() {
-                placeholders.push(entry.dot);
-            } else if entry.is_whole() && entry.stamp > min_stamp {
+            unknown_count -= u64::from(entry.is_whole() && entry.stamp != Stamp::default());
+            if entry.is_whole() && entry.stamp > min_stamp {
                 unvisited.extend(entry.dependencies().chain(get_predecessor(entry.dot)));
             }
         })?;
-        for dot in placeholders {
-            let Some(dependencies) = list_dependencies(dot)? else { return Ok(None) };
-            unvisited.extend(dependencies.into_iter().chain(get_predecessor(dot)));
-        }
         if unknown_count > 0 {
             return Ok(None);
         }

@@ -147,9 +147,7 @@ impl BoardState {
     pub(crate) fn list_slot_conflicts(&self, board: BoardId) -> Vec<(&Slot, Conflict)> {
         let (mut pairs, mut conflicts) = (Vec::new(), Vec::new());
         for slot in self.slots.iter().filter(|slot| slot.may_have_conflict()).take(self.conflict_count) {
-            if !self.is_succeeded(slot) {
-                slot.collect_conflicts(board, &mut conflicts);
-            }
+            slot.collect_conflicts(board, &mut conflicts);
             pairs.extend(conflicts.drain(..).map(|conflict| (slot, conflict)));
         }
         pairs
@@ -364,7 +362,7 @@ impl BoardState {
     }
 
     /// Gives a suffix to each item with `id` on this board, except the one that arrived first.
-    fn assign_suffixes(&mut self, id: &[u8]) {
+    pub(super) fn assign_suffixes(&mut self, id: &[u8]) {
         let located = self.slots_with_id(id).filter(|slot| slot.is_located());
         let first = located.min_by_key(|slot| slot.get_arrival_stamp()).map(Slot::key);
         let first = first.filter(|_| !self.is_taken_by_suffix(id));

@@ -132,11 +132,6 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Whether a value is still on another board.
-    pub fn is_pending(&self) -> bool {
-        !self.content.absent.is_empty()
-    }
-
     pub fn to_create(&self) -> Result<Effect<'a>, OperationError> {
         let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
         let initial = self

@@ -2,8 +2,15 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::serialization::compute_hash;
 use crate::varint::{Reader, write_varint};
-use crate::{BoardId, DecodeError};
+use crate::{BoardId, DecodeError, Stamp};
+
+/// From this generation on, a release before 0.4 has created the task. The lower bits are a hash of its incarnation.
+const FIRST_TRANSLATED_GENERATION: u32 = 1 << 30;
+
+/// From this generation on, release 0.4 or 0.5 has chosen the birth of such a task, in a move or a repair.
+const FIRST_FORMER_GENERATION: u32 = 1 << 31;
 
 /// Names one item on every board. Slots and the operations of a slice are ascending by key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,7 +28,7 @@ pub struct ItemKey<'a> {
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
 pub enum Birth {
-    /// Created by a release before 0.4, which recorded neither board nor generation.
+    /// Created by a release before 0.4, which recorded neither board nor generation. Translation gives a task another.
     #[default]
     Unknown,
     /// A supply. It never leaves the board of its create.
@@ -59,6 +66,46 @@ impl Birth {
             Self::Supply { .. } => Self::Supply { generation },
             Self::Task { board, .. } => Self::Task { board, generation },
         }
+    }
+
+    /// The birth of the task that a release before 0.4 has created on `board` with `incarnation`.
+    pub fn from_released_create(board: BoardId, incarnation: Stamp) -> Self {
+        let hash = if incarnation == Stamp::ZERO { 0 } else { compute_hash(&incarnation) as u32 };
+        Self::Task { board, generation: FIRST_TRANSLATED_GENERATION + hash % FIRST_TRANSLATED_GENERATION }
+    }
+
+    /// Whether a release before 0.4 has created the item.
+    #[inline]
+    pub fn is_from_earlier_release(self) -> bool {
+        matches!(self, Self::Unknown | Self::Task { generation: FIRST_TRANSLATED_GENERATION.., .. })
+    }
+
+    /// Whether it is a result of [`Birth::from_released_create`].
+    #[inline]
+    pub fn is_translated(self) -> bool {
+        self.is_from_earlier_release() && !self.is_untranslated()
+    }
+
+    /// Whether it is unknown or former.
+    #[inline]
+    pub fn is_untranslated(self) -> bool {
+        self == Self::Unknown || self.is_former()
+    }
+
+    /// Whether release 0.4 or 0.5 has given it to a task without a birth.
+    #[inline]
+    pub(super) fn is_former(self) -> bool {
+        matches!(self, Self::Task { generation: FIRST_FORMER_GENERATION.., .. })
+    }
+
+    /// Whether it is a former birth, which a move from `board` can have chosen.
+    pub fn is_successor_on(self, board: BoardId) -> bool {
+        self.is_former() && self.board() == Some(board)
+    }
+
+    /// Whether it is the former birth that a repair of release 0.5 chose for the task created on `origin`.
+    pub(super) fn is_separated_from(self, origin: BoardId) -> bool {
+        self.generation() == FIRST_FORMER_GENERATION | compute_hash(&origin) as u32
     }
 
     /// A hash that is equal on every device.

@@ -1,19 +1,14 @@
 //! Minimum versions: reserved registers that keep a copy of a task pending until a field or its location is newer.
 //!
 //! A device writes them where it knows of a later version on another of its boards, the *source*, but must not join the
-//! two slots. They remove no value, so one that came from an unrelated item can be voided (journal/decisions/upgraded-tasks.md).
-
-use std::collections::BTreeSet;
+//! two slots. They remove no value, and translation removes those of a task without a birth.
 
 use smallvec::SmallVec;
 
 use super::reserved_names::{
     LINEAGE_PREFIX, MINIMUM_PREFIX, Target, UNRELATED_PREFIX, format_name, is_version_marker,
 };
-use super::{
-    AbsentField, Address, Birth, Content, Effect, Location, Register, SliceOperation, SlotData, StampedField,
-    ValueRef,
-};
+use super::{AbsentField, Address, Birth, Content, Effect, Location, Register, SliceOperation, SlotData};
 use crate::{BoardId, Stamp};
 
 /// The stamp that `target` must reach, because of the slot on `source`.
@@ -107,15 +102,6 @@ impl<'a> SlotData<'a> {
             address: Address { stamp: Stamp::ZERO, board: minimum.source },
         });
         self.encode_repair(Content { absent: absent.collect(), ..Content::default() })
-    }
-
-    /// The encoded operation that voids the minimum versions from `sources` in this slot on `board`.
-    pub(super) fn encode_refutation(&self, board: BoardId, sources: Vec<BoardId>) -> Vec<u8> {
-        let lineage = self.list_lineages().next().is_none().then(|| format_name(LINEAGE_PREFIX, board));
-        let unrelated = sources.into_iter().map(|source| format_name(UNRELATED_PREFIX, source));
-        let names: BTreeSet<_> = unrelated.chain(lineage).collect();
-        let fields = names.iter().map(|name| StampedField::new(name, self.content.created, ValueRef::Null));
-        self.encode_repair(Content { fields: fields.collect(), ..Content::default() })
     }
 
     /// The encoded repair that merges `content` into this slot, and changes no location.

@@ -29,18 +29,15 @@ mod repair_scope;
 mod repair_time;
 mod reserved_names;
 mod restoration;
-mod separation;
-mod shared_log;
 mod slice;
 mod slot;
 mod slot_list;
 mod sparse_repair;
-mod succession;
 mod tags;
 mod tallies;
-mod task_histories;
 mod task_index;
 mod transaction;
+mod translation;
 mod unjoined_copies;
 mod value;
 
@@ -64,20 +61,15 @@ pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub(crate) use reserved_names::is_removable_marker;
 pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_restoration};
-pub(crate) use restoration::{
-    build_proven_takeover, build_value_restoration, has_substituted_copy, may_duplicate_successor,
-    may_have_unmarked_substitute,
-};
-pub use separation::{build_separation, may_need_separation};
+pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
-pub use succession::{build_late_delete, may_have_late_delete};
 pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
-pub(crate) use task_histories::has_several_origins;
 pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
+pub use translation::{ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};

@@ -6,8 +6,6 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::{RepairScope, list_linked_boards};
-use super::restoration::{LoggedOperation, find_copy};
-use super::shared_log::SharedLog;
 use super::{
     Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
     TaskIndex, WriteTime, build_repair,
@@ -37,8 +35,7 @@ pub fn can_identify_orphan(boards: &BoardMap, slot: &Slot) -> bool {
         let linked = scope.slots().iter().flat_map(|(board, slot)| list_linked_boards(*board, slot));
         linked.chain([birth_board]).all(|board| boards.contains_key(&board))
     };
-    key.birth != Birth::Unknown
-        && (slot.parse().has_only_edits() || key.birth.board().is_some_and(stores_path))
+    slot.parse().has_only_edits() || key.birth.board().is_some_and(stores_path)
 }
 
 /// Whether `slot` on `board` may be an orphan. `boards` must be all boards, or satisfy [`can_identify_orphan`].
@@ -51,7 +48,7 @@ pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_o
         // The slot with the empty id has the board's properties, and never a create.
         return has_write_offs && !key.id.is_empty() && !slot.is_located() && {
             let data = slot.parse();
-            data.has_only_edits() || (key.birth == Birth::Unknown && data.tallies.task_balance < 0)
+            data.has_only_edits() && (key.birth != Birth::Unknown || !data.counters.is_empty())
         };
     };
     let data = slot.parse();
@@ -74,19 +71,14 @@ fn find_missed_move(boards: &BoardMap, slot: &SlotData<'_>) -> Option<Location> 
 }
 
 /// The slices that link `orphan` on `board` to the other slots of its task, at the wall time `wall_s`. An ordinary
-/// repair then joins them. If there are none, an edited item is created again, with counts of 0. Only an item
-/// without a birth needs `log`, the operations on its key.
+/// repair then joins them. If there are none, an edited item is created again, with counts of 0.
 pub fn build_orphan_repair(
     boards: &BoardMap,
     index: &TaskIndex,
     (board, orphan): (BoardId, &Slot),
-    log: &[LoggedOperation<'_>],
     wall_s: u64,
 ) -> Vec<(BoardId, Vec<u8>)> {
     let (key, data) = (orphan.key(), orphan.parse());
-    if let Some((other_board, other)) = find_only_task(boards, (board, &data), log) {
-        return vec![(board, other.encode_link(other_board))];
-    }
     if let Some(winner) = find_missed_move(boards, &data) {
         return vec![(
             board,
@@ -119,34 +111,6 @@ pub fn build_orphan_repair(
     create.write(&mut slices.push_mut((board, Vec::new())).1);
     slices.sort();
     slices
-}
-
-/// The copy of the task that `orphan` on `board` belongs to, if that has no birth, and only one task in `log` fits.
-fn find_only_task<'a>(
-    boards: &'a BoardMap,
-    (board, orphan): (BoardId, &SlotData<'a>),
-    log: &[LoggedOperation<'_>],
-) -> Option<(BoardId, SlotData<'a>)> {
-    if orphan.birth != Birth::Unknown || !orphan.counters.is_empty() {
-        return None;
-    }
-    let scope = RepairScope::new(boards, [board].into_iter(), orphan.key());
-    let own_slots =
-        scope.slots().iter().map(|(_, slot)| slot).filter(|slot| slot.content.created != Stamp::ZERO);
-    // The id alone is not enough to delete or move a task.
-    let created = own_slots
-        .clone()
-        .map(|slot| slot.content.created)
-        .max()
-        .or(orphan.has_only_edits().then_some(Stamp::ZERO))?;
-    // Of several creates with one stamp, the values of a later move can fit only one.
-    let log = SharedLog::new(log, orphan.incarnation);
-    let origin = (log.find_only_origin(created))
-        .or_else(|| log.find_only_task(orphan.location()?.board?, Stamp::MAX))?;
-    let (other_board, copy) = find_copy(boards, origin, orphan.key())?;
-    let is_same_task =
-        copy.counters.is_empty() && !own_slots.clone().any(|slot| copy.differs_in_create(slot));
-    (is_same_task && scope.get_slot(other_board).is_none()).then_some((other_board, copy))
 }
 
 impl SlotData<'_> {

@@ -1,18 +1,19 @@
 //! The field names that minimum versions and their tombstones use. Clients cannot write them.
 
+use super::Birth;
 use crate::BoardId;
 
 /// The name of a minimum version is this prefix and the source. That of a field continues with `:` and the field's name.
 pub(super) const MINIMUM_PREFIX: &[u8] = b"\0minimum:";
 
-/// A tombstone with this prefix and a board says that the slot on that board holds another item.
+/// Releases 0.4 and 0.5 wrote a tombstone with this prefix and a board if the slot on that board holds another item.
 pub(super) const UNRELATED_PREFIX: &[u8] = b"\0unrelated:";
 
-/// A tombstone with this name says that the task has shared a slot with another, so each change is compared with the log.
-/// It extends [`UNRELATED_PREFIX`], which release 0.4 reserves too.
+/// Release 0.5 wrote a tombstone with this name whenever it corrected a task that had shared a slot with another.
 pub(super) const SHARED_FIELD: &[u8] = b"\0unrelated:shared";
 
-/// A tombstone with this prefix and a board names a task whose id and create stamp an unrelated task shares.
+/// In releases 0.4 and 0.5, a tombstone with this prefix and a board names a task whose id and create stamp an unrelated task
+/// shares. After translation, one with a hash names a former birth of its task.
 pub(super) const LINEAGE_PREFIX: &[u8] = b"\0lineage:";
 
 /// A tombstone with this name says that the slot has merged two unrelated items without a birth.
@@ -52,6 +53,16 @@ pub(super) fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
 pub(super) fn is_version_marker(name: &[u8]) -> bool {
     [MERGED_FIELD, SUBSTITUTE_FIELD].contains(&name)
         || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+}
+
+/// The name of the tombstone that records the former `birth` of a task.
+pub(super) fn format_former_birth(birth: Birth) -> Vec<u8> {
+    [LINEAGE_PREFIX, birth.format_suffix().as_bytes()].concat()
+}
+
+/// Whether the register `name` only tells a task without a birth from others, or relates it to them.
+pub(super) fn is_identity_marker(name: &[u8]) -> bool {
+    name != SUBSTITUTE_FIELD && is_version_marker(name)
 }
 
 /// Whether a merge can remove the register `name`. Every other register of a slot only grows.

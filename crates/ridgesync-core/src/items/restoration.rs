@@ -6,12 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
-use super::shared_log::SharedLog;
-use super::succession::{FIRST_SUCCESSOR_GENERATION, build_takeover, is_losing_successor};
-use super::task_histories::select_connected;
 use super::{
     Address, Birth, BoardMap, Content, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
-    SlotData, StampedField, ValueRef, collect_slices,
+    SlotData, StampedField, ValueRef,
 };
 use crate::{BoardId, Dot, Stamp};
 
@@ -45,10 +42,6 @@ impl<'a> LoggedOperation<'a> {
         Self { entry: (dot, self.entry.1), ..self }
     }
 
-    pub(super) fn is_arrival(&self) -> bool {
-        matches!(self.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. })
-    }
-
     pub(crate) fn has_key(&self, key: ItemKey<'_>) -> bool {
         self.operation.key() == key
     }
@@ -71,14 +64,12 @@ pub(super) struct Version<'a> {
     pub is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, may duplicate its successor, or
+/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, or
 /// may have lost its task to an expiry of release 0.4.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
     let data = slot.parse();
     match data.location().map(|winner| winner.board) {
-        Some(Some(_)) => {
-            slot.is_pending() || data.may_have_substitute() || may_duplicate_successor(boards, board, slot)
-        }
+        Some(Some(_)) => slot.is_pending() || data.may_have_substitute(),
         Some(None) => find_overruled_move(boards, board, slot).is_some(),
         None => false,
     }
@@ -156,10 +147,6 @@ pub fn build_restoration(
     let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
         return Restoration::default();
     };
-    let takeover = build_proven_takeover(boards, (board, key), log, is_log_complete);
-    if takeover.is_deferred || !takeover.slices.is_empty() {
-        return takeover;
-    }
     if let Some((board, data)) = find_copy(boards, board, key) {
         return restore_values(board, &data, log, is_log_complete);
     }
@@ -196,29 +183,6 @@ pub(crate) fn build_value_restoration(
     Restoration { is_deferred: restoration.is_deferred && !is_log_complete, ..restoration }
 }
 
-/// Whether a move wins in `slot`, although a task without a birth has got a successor there, on `board`.
-pub(crate) fn may_duplicate_successor(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
-    slot.key().birth == Birth::Unknown && !build_takeover(boards, board, &slot.parse()).is_empty()
-}
-
-/// The part of [`build_restoration`] that gives such a move to the successor, if no other task has reached the slot. It
-/// needs only `board` among `boards`, and the causal past of that board in `log`.
-pub(crate) fn build_proven_takeover(
-    boards: &BoardMap,
-    (board, key): (BoardId, ItemKey<'_>),
-    log: &[LoggedOperation<'_>],
-    is_log_complete: bool,
-) -> Restoration {
-    let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
-    let data = slot.filter(|slot| may_duplicate_successor(boards, board, slot)).map(Slot::parse);
-    match data.filter(|data| SharedLog::new(log, data.incarnation).has_one_task_on(board)) {
-        Some(data) if is_log_complete => {
-            Restoration { slices: collect_slices(&build_takeover(boards, board, &data)), is_deferred: false }
-        }
-        data => Restoration { slices: Vec::new(), is_deferred: data.is_some() },
-    }
-}
-
 /// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and the task has
 /// another delete that release 0.4 may have expired. A repair of that release writes such a delete.
 fn find_overruled_move<'a>(
@@ -237,8 +201,7 @@ fn find_overruled_move<'a>(
     let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
     let mut final_deletes = scope.slots().iter().filter_map(|(_, slot)| slot.content.find_final_delete());
     let is_overruled = final_deletes.any(|field| field.stamp < delete.stamp || arrival.has_lost())
-        && scope.find_winner().is_some_and(|winner| winner.rank() == delete.rank())
-        && !is_losing_successor(boards, key);
+        && scope.find_winner().is_some_and(|winner| winner.rank() == delete.rank());
     is_overruled.then_some((scope, delete.stamp))
 }
 
@@ -254,16 +217,6 @@ fn restore_values(
     let versions = collect_versions(slot, log);
     let winner = Location::find_winning_address(&slot.locations);
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
-    let is_key_shared = slot.birth == Birth::Unknown
-        && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp::ZERO).is_none();
-    // The values of two tasks from one transaction have equal stamps.
-    let connected = select_connected(log.iter().filter(|_| is_key_shared), board, slot.birth);
-    let connected_values = BTreeSet::from_iter(
-        connected
-            .into_iter()
-            .flat_map(list_versions)
-            .map(|Version { field, .. }| (field.name, field.stamp, field.value)),
-    );
     let is_shown_substitute = |logged: &LoggedOperation<'_>| {
         find_unmarked_substitute(logged, log)
             .is_some_and(|name| slot.content.get_stamp(name) == Some(logged.stamp))
@@ -279,10 +232,8 @@ fn restore_values(
         {
             continue;
         }
-        // An earlier version may be that of another item without a birth.
-        let min_stamp = if is_key_shared { register.stamp } else { Stamp::ZERO };
         let candidates = (versions.get(register.name).into_iter().flatten())
-            .filter(|version| (min_stamp..=register.stamp).contains(&version.field.stamp));
+            .filter(|version| version.field.stamp <= register.stamp);
         let get_class = |version: &Version<'_>| (version.field.stamp, version.is_original);
         let latest_class = candidates.clone().map(get_class).max();
         let is_latest = |value| {
@@ -300,13 +251,7 @@ fn restore_values(
         }
         let value = (candidates.clone().map(|version| version.field))
             .filter(|field| Some(field.stamp) == latest_stamp && is_latest(field.value))
-            .max_by_key(|field| {
-                (
-                    connected_values.contains(&(field.name, field.stamp, field.value)),
-                    field.arrival,
-                    field.value,
-                )
-            })
+            .max_by_key(|field| (field.arrival, field.value))
             .map_or(ValueRef::Null, |field| field.value);
         let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
         // With an arrival above the winning key, the next move might not take the value along.
@@ -337,29 +282,13 @@ fn collect_versions<'a>(
     slot: &SlotData<'_>,
     log: &[LoggedOperation<'a>],
 ) -> BTreeMap<&'a [u8], Vec<Version<'a>>> {
-    let contents = log.iter().filter_map(|logged| logged.operation.effect.content());
-    let expiries: Vec<_> = contents
-        .filter(|content| content.find_final_delete().is_some_and(|field| field.arrival == Stamp::ZERO))
-        .collect();
-    // Any other tombstone without an original is a substitute, or comes from an expiry of release 0.4.
-    let is_inherited = |field: StampedField<'_>| {
-        slot.birth.generation() >= FIRST_SUCCESSOR_GENERATION
-            && expiries.iter().all(|expiry| expiry.get_stamp(field.name) != Some(field.stamp))
-    };
-    let is_own = |logged: &&LoggedOperation<'_>| {
-        let LoggedOperation { stamp, operation, .. } = logged;
-        let created = match &operation.effect {
-            Effect::Create { .. } => Some(*stamp),
-            effect => effect.content().map(|content| content.created),
-        };
-        operation.incarnation == slot.incarnation
-            && (slot.birth != Birth::Unknown || created.is_none_or(|created| created == slot.content.created))
-    };
+    let is_own = |logged: &&LoggedOperation<'_>| logged.operation.incarnation == slot.incarnation;
     let mut versions = BTreeMap::<_, Vec<_>>::new();
     let operations =
         log.iter().filter(is_own).filter(|logged| find_unmarked_substitute(logged, log).is_none());
     for version in operations.flat_map(list_versions) {
-        if version.is_original || version.field.value != ValueRef::Null || is_inherited(version.field) {
+        // A tombstone without an original is a substitute, or comes from an expiry of release 0.4.
+        if version.is_original || version.field.value != ValueRef::Null {
             versions.entry(version.field.name).or_default().push(version);
         }
     }
@@ -369,7 +298,7 @@ fn collect_versions<'a>(
     }
     // A value without an original has then replaced a tombstone of release 0.4, and has its stamp.
     let has_final_delete = slot.content.find_final_delete().is_some();
-    if slot.may_have_substitute() && slot.birth.generation() < FIRST_SUCCESSOR_GENERATION {
+    if slot.may_have_substitute() {
         for versions in versions.values_mut() {
             let originals = versions.iter().filter(|version| version.is_original);
             let stamps: BTreeSet<Stamp> = originals.map(|version| version.field.stamp).collect();

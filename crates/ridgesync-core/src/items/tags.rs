@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::{Birth, BoardMap, ItemKey, Slot};
 use crate::BoardId;
 use crate::serialization::compute_hash;
@@ -26,12 +25,7 @@ impl Birth {
     pub fn reuses_id_of(self, earlier: Self) -> bool {
         self.with_generation(earlier.generation()) == earlier
             && earlier.generation() < self.generation()
-            && self.generation() < FIRST_SUCCESSOR_GENERATION
-    }
-
-    /// Whether a move from `board` gave this birth to a task that had none. Clients see both as one task.
-    pub fn is_successor_on(self, board: BoardId) -> bool {
-        self.board() == Some(board) && self.generation() >= FIRST_SUCCESSOR_GENERATION
+            && !self.is_from_earlier_release()
     }
 }
 
@@ -43,19 +37,18 @@ impl Slot {
     }
 
     /// Whether the location keys lead from this slot of `board`, through `boards` alone, to a delete.
-    pub fn leads_to_delete(&self, mut board: BoardId, boards: &BoardMap) -> bool {
+    pub fn leads_to_delete(&self, _board: BoardId, boards: &BoardMap) -> bool {
         let (mut slot, mut previous_stamp) = (self, None);
         let find_slot = |board: BoardId, key: ItemKey<'_>| boards.get(&board)?.get_slot_by_key(key);
         loop {
             let data = slot.parse();
             let Some(location) = data.location() else { return false };
             let Some(address) = location.to_address() else {
-                return data.birth != Birth::Unknown
-                    || find_slot(board, data.get_successor_key(board)).is_none();
+                return true;
             };
             let is_later = previous_stamp.replace(address.stamp) < Some(address.stamp);
             let Some(next) = find_slot(address.board, self.key()).filter(|_| is_later) else { return false };
-            (board, slot) = (address.board, next);
+            slot = next;
         }
     }
 
@@ -110,9 +103,6 @@ fn follow_location_keys<'a>(
     let mut previous_stamp = None;
     while !slot.is_located() {
         let data = slot.parse();
-        if let Some(successor) = boards[&board].get_slot_by_key(data.get_successor_key(board)) {
-            return locate_item(boards, board, successor.id(), &successor.compute_identity(board));
-        }
         let address = data.location()?.to_address()?;
         if previous_stamp.replace(address.stamp) >= Some(address.stamp) {
             return None;

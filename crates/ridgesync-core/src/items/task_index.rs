@@ -10,7 +10,6 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::succession::{build_succession_repairs, withhold_possible_duplicate};
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
@@ -48,7 +47,7 @@ type ChangedSlot<'a> = (u64, BoardId, &'a Slot);
 pub struct Inconsistencies {
     /// A slot of each task that a board would show differently after a repair.
     pub slots: Vec<(BoardId, Slot)>,
-    /// Encoded operations on one slot each, which add or void minimum versions, or pass edits on to a successor.
+    /// Encoded operations on one slot each, which add minimum versions.
     pub operations: Vec<(BoardId, Vec<u8>)>,
 }
 
@@ -92,17 +91,12 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let successions =
-            changed.iter().flat_map(|&(_, board, slot)| build_succession_repairs(boards, board, slot));
-        let mut inconsistencies = Inconsistencies { slots: Vec::new(), operations: successions.collect() };
+        let mut inconsistencies = Inconsistencies::default();
         for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
                 self.check_task(boards, changes, &mut inconsistencies);
             }
-        }
-        for &(_, board, slot) in changed.iter().filter(|_| !self.stores_every_board) {
-            inconsistencies.operations.extend(withhold_possible_duplicate(boards, board, slot));
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
         inconsistencies.operations.sort_by(|left, right| get_target(left).cmp(&get_target(right)));
@@ -177,9 +171,9 @@ impl TaskIndex {
         } else if scope.is_inconsistent() {
             inconsistencies.slots.push((board, slot.clone()));
         }
-        if inconsistencies.slots.len() == slot_count {
+        if inconsistencies.slots.len() == slot_count && !self.stores_every_board {
             let copies = UnjoinedCopies::new(scope.slots());
-            inconsistencies.operations.extend(copies.build_operations(self.stores_every_board));
+            inconsistencies.operations.extend(copies.build_operations());
         }
     }
 

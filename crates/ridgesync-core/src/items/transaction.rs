@@ -7,8 +7,6 @@ use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLimits};
-use super::succession::FIRST_SUCCESSOR_GENERATION;
-use super::unjoined_copies::holds_other_item;
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, OperationFacts, SliceOperation,
@@ -277,7 +275,7 @@ impl<'a> Transaction<'a> {
                     slot.map_or(Some(0), |slot| (!slot.is_due()).then(|| slot.tallies().slice_count))
                 }
             };
-            let has_incarnation = key.birth == Birth::Unknown && !matches!(effect, Effect::Delete { .. });
+            let has_incarnation = key.birth.is_untranslated() && !matches!(effect, Effect::Delete { .. });
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp::ZERO };
             let left_slot = item.source.filter(|(source, _)| *source == board && item.board != Some(board));
             let facts = Some(OperationFacts {
@@ -307,18 +305,9 @@ impl<'a> Transaction<'a> {
                     draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
                 }
                 Some(board) => {
-                    let mut moved_key = key;
-                    if key.birth == Birth::Unknown && holds_other_item(self.boards, (source, slot), board) {
-                        // A missing value would be sent to the old key.
-                        if draft.is_pending() {
-                            return Err(OperationError::ItemExists { board, item: item.id.into() });
-                        }
-                        add_effect(source, key, Effect::Delete { is_supply: false });
-                        moved_key = slot.parse().get_successor_key(source);
-                    }
                     let [departure, arrival] = draft.to_move(board, stamp);
-                    add_effect(source, moved_key, departure);
-                    add_effect(board, moved_key, arrival);
+                    add_effect(source, key, departure);
+                    add_effect(board, key, arrival);
                 }
             }
         } else if let Some(board) = item.board {
@@ -377,9 +366,9 @@ impl<'a> Transaction<'a> {
             ItemKind::Supply => Birth::Supply { generation: 0 },
         };
         let slots = self.boards.get(&board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
-        let earlier = slots.map(|slot| slot.key().birth).filter(|birth| {
-            birth.with_generation(0) == first && birth.generation() < FIRST_SUCCESSOR_GENERATION
-        });
+        let earlier = slots
+            .map(|slot| slot.key().birth)
+            .filter(|birth| birth.with_generation(0) == first && !birth.is_from_earlier_release());
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
     }

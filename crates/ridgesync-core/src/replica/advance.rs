@@ -117,6 +117,7 @@ impl<S: Store> Replica<S> {
             }
         }
         .difference(&state.visible);
+        self.births.translate_late_entries(state, &mut self.store, &added)?;
         if known_cut.is_some() && loaded_step.is_none() {
             let step = loaded_step.insert(Box::new(state.read_step(&added, &self.store)?));
             if step.prepare_boards(state) {

@@ -67,7 +67,10 @@ impl FutureStamps {
 
     pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
         // The stamps of a task of release 0.3 can reach its board after the conflict, from the archive's log.
-        let beyond_repairs = self.beyond_repairs.as_ref().filter(|_| key.birth.is_from_create());
+        let beyond_repairs = self
+            .beyond_repairs
+            .as_ref()
+            .filter(|_| key.birth.board().is_some() && !key.birth.is_untranslated());
         let bound = beyond_repairs.map_or(UNBOUNDED, |unrepaired| unrepaired.bounds.get_bound(key.id));
         bound.min(self.all.get_bound(key.id))
     }

@@ -2,6 +2,7 @@
 
 mod advance;
 mod backlog;
+mod births;
 mod board_updates;
 mod closed_boards;
 mod downloads;
@@ -34,6 +35,7 @@ mod write_offs;
 use std::sync::Arc;
 
 use self::advance::Frontier;
+use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
@@ -122,6 +124,7 @@ pub struct Replica<S> {
     unchecked_boards: BoardSet,
     expiry: ExpiryProgress,
     task_index: TaskIndex,
+    births: BirthProgress,
     restoration: RestorationProgress,
     future_stamps: FutureStamps,
     retry_search: Option<RetrySearch>,
@@ -192,6 +195,7 @@ impl<S: Store> Replica<S> {
             next_board_counter: 0,
             wall_s: 0,
             frontier: Frontier::default(),
+            births: BirthProgress::default(),
             restoration: RestorationProgress::default(),
             future_stamps: FutureStamps::default(),
             retry_search: None,
@@ -252,6 +256,7 @@ impl<S: Store> Replica<S> {
             replica.write_journal_record()?;
             replica.store.commit()
         })?;
+        self.births.record_flush();
         self.publish_state();
         Ok(std::mem::take(&mut self.changes))
     }
@@ -287,6 +292,7 @@ impl<S: Store> Replica<S> {
             unchecked_boards,
             expiry,
             task_index,
+            births,
             restoration,
             future_stamps,
             retry_search,
@@ -312,6 +318,7 @@ impl<S: Store> Replica<S> {
         *unchecked_boards = state.active.clone();
         *expiry = ExpiryProgress::default();
         *task_index = create_task_index(state);
+        births.roll_back();
         *restoration = RestorationProgress::default();
         *future_stamps = FutureStamps::default();
         *retry_search = None;

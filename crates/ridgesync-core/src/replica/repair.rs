@@ -46,6 +46,9 @@ impl<S: Store> Replica<S> {
     /// Repairs each task that the boards show twice, or without a value that another of them has applied. Call it
     /// before the boards are read or published.
     pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
+        if self.has_unchecked_changes {
+            self.assign_births()?;
+        }
         for _ in 0..MAX_ROUND_COUNT {
             if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
@@ -79,7 +82,8 @@ impl<S: Store> Replica<S> {
         let (state, record_length, change_count) =
             (self.state.clone(), self.journal_record.len(), self.changes.len());
         let has_worked = self.extend_visible_cut()?;
-        if !std::mem::take(&mut self.has_unchecked_changes)
+        if self.mark_provisional_boards()?
+            || !std::mem::take(&mut self.has_unchecked_changes)
             || self.task_index.update(&self.state.boards).is_empty()
         {
             return Ok(has_worked);

@@ -5,16 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use crate::causality::select_outside_proven_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
-    build_orphan_repair, build_proven_takeover, build_restoration, build_separation, build_value_restoration,
-    can_identify_orphan, has_several_origins, has_substituted_copy, is_orphan, may_duplicate_successor,
-    may_have_late_delete, may_have_unmarked_substitute, may_need_separation, needs_restoration, parse_slice,
-    visit_changed_slots,
+    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_orphan_repair,
+    build_restoration, build_value_restoration, can_identify_orphan, has_substituted_copy, is_orphan,
+    may_have_unmarked_substitute, needs_restoration, parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
+use crate::{BoardId, Dot, DotSet, Stamp, Time};
 
 /// One call of [`Replica::restore_slots`] reads this many entries, so that sessions do not wait for a long log.
 const MAX_SCANNED_COUNT: u32 = 1 << 17;
@@ -93,29 +90,25 @@ impl<S: Store> Replica<S> {
             if slot.id_bytes().is_empty() && !self.state.list_reopened_items(board).is_empty() {
                 return self.restoration.queued.push(get_slot_key());
             }
+            if slot.is_provisional(board) {
+                return;
+            }
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
-            let has_birth = || slot.key().birth != Birth::Unknown;
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
             let needs_log = if self.state.is_archive {
-                (is_orphan && !has_birth())
-                    || needs_restoration(&boards, board, slot)
+                needs_restoration(&boards, board, slot)
                     || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
                     || (has_write_offs && may_have_unmarked_substitute(slot, get_earlier_slot()))
             } else {
-                may_duplicate_successor(&boards, board, slot)
-                    || (has_write_offs
-                        && has_birth()
-                        && (needs_restoration(&boards, board, slot)
-                            || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot))))
+                has_write_offs
+                    && (needs_restoration(&boards, board, slot)
+                        || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot)))
             };
-            if needs_log
-                || may_have_late_delete(&boards, board, slot)
-                || may_need_separation(&boards, &earlier, board, slot)
-            {
+            if needs_log {
                 self.restoration.queued.push(get_slot_key());
             }
-            if is_orphan && has_birth() {
+            if is_orphan {
                 orphans.push((!slot.is_located(), get_slot_key()));
             }
         });
@@ -128,31 +121,19 @@ impl<S: Store> Replica<S> {
         orphans.sort();
         let mut has_written = false;
         for (_, (id, birth, board)) in orphans {
-            has_written |= self.repair_orphan((board, ItemKey { id: &id, birth }), &[], now)?;
+            has_written |= self.repair_orphan((board, ItemKey { id: &id, birth }), now)?;
         }
         Ok(has_written)
     }
 
     /// Repairs the slot of `key` on `board` if it is still an orphan. Returns whether it wrote an entry.
-    fn repair_orphan(
-        &mut self,
-        (board, key): (BoardId, ItemKey<'_>),
-        log: &[LoggedOperation<'_>],
-        now: Time,
-    ) -> Result<bool, StoreError> {
+    fn repair_orphan(&mut self, (board, key): (BoardId, ItemKey<'_>), now: Time) -> Result<bool, StoreError> {
         let (boards, has_write_offs) = (&self.state.boards, !self.state.applied_write_offs.is_empty());
         let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
         let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
             return Ok(false);
         };
-        // A writer of release 0.3 has no ordinal. Its lost entry may be the create, so the id alone identifies no task.
-        let may_lack_create = self
-            .state
-            .applied_write_offs
-            .ranges()
-            .any(|range| range.writer.ordinal() < WriterId::FIRST_ORDINAL);
-        let log = if may_lack_create && slot.parse().location().is_none() { &[] } else { log };
-        let slices = build_orphan_repair(boards, &self.task_index, (board, slot), log, now.wall_s);
+        let slices = build_orphan_repair(boards, &self.task_index, (board, slot), now.wall_s);
         if !slices.is_empty() {
             let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
             self.append_and_repair(stamp, &slices)?;
@@ -186,13 +167,11 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             let key = ItemKey { id: &id, birth };
-            let (log, namesake_log): (Vec<_>, Vec<_>) =
-                search.list_operations(&id).partition(|logged| logged.has_key(key));
+            let log = Vec::from_iter(search.list_operations(&id).filter(|logged| logged.has_key(key)));
             let is_log_complete =
-                is_log_complete || self.has_all_operations(key, log.iter().chain(&namesake_log));
+                is_log_complete || self.has_all_operations(key, search.list_operations(&id));
             for _ in 0..MAX_RESTORATION_COUNT {
-                let mut restoration =
-                    self.build_next_restoration((board, key), &log, &namesake_log, is_log_complete);
+                let mut restoration = self.build_next_restoration((board, key), &log, is_log_complete);
                 if restoration.slices.is_empty() {
                     self.restoration
                         .deferred
@@ -200,15 +179,6 @@ impl<S: Store> Replica<S> {
                     break;
                 }
                 self.append_restoration(&mut restoration.slices, now)?;
-            }
-            if is_log_complete && self.state.is_archive {
-                self.repair_orphan((board, key), &log, now)?;
-            } else if !is_log_complete && birth.is_from_earlier_release() {
-                self.restoration.deferred.push((id.clone(), birth, board));
-            }
-            drop((log, namesake_log));
-            if is_log_complete && birth.is_from_earlier_release() {
-                self.separate_tasks((board, key), &mut search, now)?;
             }
         }
         Ok(true)
@@ -233,72 +203,17 @@ impl<S: Store> Replica<S> {
         Ok(unscanned.is_subset(&search.scanned))
     }
 
-    /// Writes the entries that the tasks need which have shared the slot `target`. `search` must have reached the end of the log.
-    fn separate_tasks(
-        &mut self,
-        target: (BoardId, ItemKey<'_>),
-        search: &mut LogSearch,
-        now: Time,
-    ) -> Result<(), StoreError> {
-        if !has_several_origins(search.list_operations(target.1.id)) {
-            return Ok(());
-        }
-        self.repair_inconsistent_tasks()?;
-        let reissued_dots = self.state.compute_reissued_dots();
-        for _ in 0..MAX_RESTORATION_COUNT {
-            while !self.continue_search(search)? {}
-            let (log, mut remaining_count) =
-                (Vec::from_iter(search.list_operations(target.1.id)), MAX_SCANNED_COUNT.into());
-            let mut slices =
-                build_separation(&self.state.boards, target, log.iter(), |head, earlier, has_originals| {
-                    if has_originals && self.state.applied_write_offs.is_empty() {
-                        return Ok(None);
-                    }
-                    select_outside_proven_past(&self.store, head, earlier, &mut remaining_count, |dot| {
-                        // Another device can have seen only the placeholder.
-                        let has_original = has_originals || head.writer.device() == dot.writer.device();
-                        self.list_written_off_past(reissued_dots.get_dot(dot), has_original).map(Some)
-                    })
-                })?;
-            if slices.is_empty() {
-                break;
-            }
-            self.append_restoration(&mut slices, now)?;
-        }
-        Ok(())
-    }
-
-    /// The entries that a device has seen by having the original of `reissue`, or else its placeholder, in its causal past.
-    fn list_written_off_past(&self, reissue: Dot, has_original: bool) -> Result<Vec<Dot>, StoreError> {
-        if has_original && self.state.whole.contains(reissue) {
-            return Ok(vec![reissue]);
-        }
-        let mut dependencies = Vec::new();
-        self.store.scan_dots(&DotSet::from_iter([reissue]), &mut |entry| {
-            dependencies.extend(entry.dependencies())
-        })?;
-        Ok(dependencies)
-    }
-
-    /// The next entry that the slot `target` needs. `log` has the operations on its key, and `namesake_log` the others on its id.
+    /// The next entry that the slot `target` needs. `log` has the operations on its key.
     fn build_next_restoration(
         &self,
         target: (BoardId, ItemKey<'_>),
         log: &[LoggedOperation<'_>],
-        namesake_log: &[LoggedOperation<'_>],
         is_log_complete: bool,
     ) -> Restoration {
-        let (boards, is_archive) = (&self.state.boards, self.state.is_archive);
-        let mut restoration = match target.1.birth {
-            _ if is_archive => build_restoration(boards, target, log, is_log_complete),
-            Birth::Unknown => build_proven_takeover(boards, target, log, is_log_complete),
-            _ if self.state.applied_write_offs.is_empty() => Restoration::default(),
-            _ => build_value_restoration(boards, target, log, is_log_complete),
-        };
-        if restoration.slices.is_empty() && is_log_complete {
-            restoration.slices = build_late_delete(boards, target, log, namesake_log).unwrap_or_default();
+        match self.state.is_archive {
+            true => build_restoration(&self.state.boards, target, log, is_log_complete),
+            false => build_value_restoration(&self.state.boards, target, log, is_log_complete),
         }
-        restoration
     }
 
     /// Ends the running search of the log, and that for the queued slots.
@@ -310,18 +225,16 @@ impl<S: Store> Replica<S> {
     }
 
     /// Whether `log` has as many operations as this archive's slots with the id of `key` have applied, so that no entry which
-    /// damage has destroyed concerns them. A task from before release 0.4 also needs the dependencies of other entries.
-    fn has_all_operations<'l, 'a: 'l>(
+    /// damage has destroyed concerns them.
+    fn has_all_operations<'a>(
         &self,
         key: ItemKey<'_>,
-        log: impl Iterator<Item = &'l LoggedOperation<'a>>,
+        log: impl Iterator<Item = LoggedOperation<'a>>,
     ) -> bool {
         let state = &self.state;
         let slots = state.boards.values().flat_map(|slots| slots.slots_with_id(key.id));
         state.is_archive
-            && !(key.birth.is_from_earlier_release()
-                || state.lacks_archived_entries()
-                || state.shows_written_off())
+            && !(state.lacks_archived_entries() || state.shows_written_off())
             && slots.map(|slot| slot.tallies().slice_count).sum::<u64>()
                 == log.filter(|logged| !logged.operation.effect.is_addition()).count() as u64
     }

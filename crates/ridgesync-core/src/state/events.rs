@@ -1,5 +1,7 @@
 //! The transitions of the state. The variant order is part of the disk format.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -9,7 +11,7 @@ use super::{
 use crate::board_set::Scope;
 use crate::codec::SlotPosition;
 use crate::dot_set::TableExtension;
-use crate::items::Difference;
+use crate::items::{Difference, Relabeling};
 use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice, Stamp};
@@ -90,6 +92,8 @@ pub(crate) enum Event {
     ReportStored(DeviceId, Option<Box<StoredReport>>),
     /// The active ones of these boards must be replaced.
     DefectFound(Defect, BoardSet),
+    /// These boards have provisional slots, and some of their slots change their birth.
+    SlotsRelabeled(BTreeMap<BoardId, Relabeling>),
     /// The sets of later events refer to the extended table.
     TableExtended(TableExtension),
     /// Clients no longer see these boards. Joining or leaving one ends that.
@@ -335,6 +339,7 @@ impl State {
             }
             GatewayBoardsChanged { join, leave } => return Ok(self.change_gateway_boards(&join, &leave)),
             DefectFound(defect, boards) => self.mark_defective(defect, &boards),
+            SlotsRelabeled(relabelings) => return Ok(Some(self.relabel_slots(&relabelings))),
             ArchiveHopCountLearned(hop_count) => self.lag.archive_hop_count = hop_count,
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => {
@@ -417,6 +422,15 @@ impl State {
         self.set_active_boards(self.active.union(boards));
         self.joining = self.joining.difference(boards);
         Change { replaced_boards: boards.iter().collect(), ..Change::default() }
+    }
+
+    fn relabel_slots(&mut self, relabelings: &BTreeMap<BoardId, Relabeling>) -> Change {
+        for (&board, relabeling) in relabelings {
+            self.boards.get_mut(&board).into_iter().for_each(|slots| slots.relabel_slots(board, relabeling));
+            self.volatile.unsaved_boards.insert(board);
+        }
+        self.mark_defective(Defect::ProvisionalIds, &relabelings.keys().copied().collect());
+        Change { replaced_boards: relabelings.keys().copied().collect(), ..Change::default() }
     }
 
     fn change_gateway_boards(&mut self, join: &BoardSet, leave: &BoardSet) -> Option<Change> {

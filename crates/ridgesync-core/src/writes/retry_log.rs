@@ -208,7 +208,7 @@ impl RetryLog {
             }
             let items = BTreeSet::from_iter(retry.writes.iter().map(|(target, _)| {
                 // Tasks that were created on different boards are unrelated, whatever their ids.
-                let first_board = target.birth.board().filter(|_| target.birth.is_from_create());
+                let first_board = target.birth.board().filter(|_| !target.birth.is_untranslated());
                 (&target.id, target.to_item().board, first_board)
             }));
             let mut merged = (items.clone(), vec![retry]);

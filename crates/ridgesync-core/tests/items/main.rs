@@ -9,6 +9,6 @@ mod path_compression;
 mod released_rules;
 mod repair_model;
 mod separations;
-mod successors;
 mod transactions;
+mod translation;
 mod upgrades;

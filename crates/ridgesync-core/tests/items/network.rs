@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex,
-    Value, build_late_delete, build_repair_with_limit, build_restoration, build_separation, build_slices,
-    coalesce_entries, collect_slices, compress_paths, list_current_conflicts, may_have_late_delete,
-    may_need_separation, needs_restoration, parse_slice, validate_slice,
+    BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError,
+    ProvisionalSlots, TaskIndex, Value, build_repair_with_limit, build_restoration, build_slices,
+    coalesce_entries, collect_slices, compress_paths, list_current_conflicts, needs_restoration, parse_slice,
+    validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -22,8 +22,10 @@ pub type Slices = Vec<(BoardId, Vec<u8>)>;
 pub struct LoggedEntry {
     pub stamp: Stamp,
     pub slices: Slices,
-    past: BTreeSet<usize>,
-    is_released: bool,
+    /// The slices after translation, once a device has translated the entry.
+    pub translated: Option<Slices>,
+    pub past: BTreeSet<usize>,
+    pub is_released: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -34,15 +36,16 @@ pub struct Device {
     /// Whether it runs release 0.3, which receives only entries of that release and repairs nothing at once.
     pub is_released: bool,
     pub applied: BTreeSet<usize>,
-    /// Whether it is an archive, or a tablet that knows of none, and so separates tasks.
+    /// Whether it is an archive, or a tablet that knows of none, and so translates its log.
     pub has_complete_log: bool,
     is_archive: bool,
     task_index: TaskIndex,
     last_stamp: Stamp,
     /// The size of `applied` when the log was last searched for restorations.
     searched_count: usize,
-    /// The boards when they last needed no restoration.
-    examined_boards: BoardMap,
+    /// Whether its boards have applied an untranslated operation.
+    pub is_provisional: bool,
+    pub provisional_slots: ProvisionalSlots,
 }
 
 #[derive(Clone, Debug)]
@@ -68,7 +71,8 @@ impl Network {
             task_index: TaskIndex::new(false),
             last_stamp: Stamp::ZERO,
             searched_count: 0,
-            examined_boards: BoardMap::new(),
+            is_provisional: false,
+            provisional_slots: ProvisionalSlots::default(),
         });
         Self {
             devices: devices.collect(),
@@ -94,16 +98,6 @@ impl Network {
     pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
         let stamp = self.next_stamp(device);
         let slices = build_slices(&self.devices[device].boards, operations, stamp)?;
-        // Release 0.3 has no successors, which take a second operation on the source.
-        let mut keys = slices
-            .iter()
-            .flat_map(|(board, slice)| parse_slice(slice).map(|operation| (*board, operation.birth)));
-        let successor =
-            keys.find(|(_, birth)| self.devices[device].is_released && birth.generation() >= 1 << 31);
-        drop(keys);
-        if let Some((board, _)) = successor {
-            return Err(OperationError::ItemExists { board, item: operations[0].target().1.into() });
-        }
         self.append_entry(
             device,
             if self.devices[device].is_released { downgrade_slices(slices) } else { slices },
@@ -155,10 +149,20 @@ impl Network {
             self.apply_entries(archive, *index);
         }
         self.repair_inconsistent_tasks(archive);
+        // A provisional tablet takes snapshots instead.
+        if self.devices[device].is_provisional {
+            self.devices[archive]
+                .applied
+                .clone()
+                .into_iter()
+                .for_each(|index| self.apply_entries(device, index));
+            self.replace_provisional_boards(device);
+        }
         let receiver = device;
         let [device, archive] = self.devices.get_disjoint_mut([device, archive]).unwrap();
         let to_entry = |&index: &usize| {
-            let LoggedEntry { stamp, slices, .. } = &self.log[index];
+            let LoggedEntry { stamp, slices, translated, .. } = &self.log[index];
+            let slices = translated.as_ref().unwrap_or(slices);
             Entry::new(Dot::default(), *stamp, None, slices.iter().map(|(board, slice)| (*board, &slice[..])))
         };
         let entries: Vec<Entry> = archive.applied.difference(&device.applied).map(to_entry).collect();
@@ -179,11 +183,14 @@ impl Network {
 
     /// Whether `device` shows what its entries give when they are applied one by one, in the order of the log.
     pub fn is_deterministic(&self, device: usize) -> bool {
-        let Device { boards, applied, .. } = &self.devices[device];
-        boards.iter().all(|(&board, state)| {
-            let expected = replay_entries(applied.iter().map(|&index| &self.log[index]), board);
-            state.items(board).eq(expected.items(board)) && state.pending_tasks().eq(expected.pending_tasks())
-        })
+        let Device { boards, applied, is_provisional, is_released, .. } = &self.devices[device];
+        *is_provisional
+            || *is_released
+            || boards.iter().all(|(&board, state)| {
+                let expected = replay_entries(applied.iter().map(|&index| &self.log[index]), board);
+                state.items(board).eq(expected.items(board))
+                    && state.pending_tasks().eq(expected.pending_tasks())
+            })
     }
 
     /// Even devices receive the oldest entry first, and odd ones the newest.
@@ -226,6 +233,7 @@ impl Network {
 
     /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.
     pub fn try_converge(&mut self) -> bool {
+        self.complete_upgrade();
         (0..20).any(|_| {
             let length = self.log.len();
             self.deliver_all();
@@ -236,6 +244,7 @@ impl Network {
 
     /// Like [`Network::try_converge`], for tablets that keep meeting an archive: they repair only unreported losses.
     pub fn try_converge_through_archive(&mut self) -> bool {
+        self.complete_upgrade();
         (0..20).any(|_| {
             let length = self.log.len();
             self.deliver_all();
@@ -250,6 +259,18 @@ impl Network {
             }
             self.log.len() == length
         })
+    }
+
+    /// Delivers everything, and replaces the provisional boards of all devices.
+    fn complete_upgrade(&mut self) {
+        if self.devices.iter().any(|device| device.is_provisional) {
+            self.deliver_all();
+            for device in 0..self.devices.len() {
+                (0..self.log.len()).for_each(|index| self.apply_entries(device, index));
+                self.assign_births(device);
+                self.replace_provisional_boards(device);
+            }
+        }
     }
 
     pub fn has_archive(&self) -> bool {
@@ -270,7 +291,11 @@ impl Network {
     }
 
     fn repair_inconsistent_tasks(&mut self, device: usize) {
-        let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
+        if self.devices[device].is_released {
+            return;
+        }
+        self.assign_births(device);
+        let Device { boards, task_index, .. } = &mut self.devices[device];
         let inconsistencies = task_index.update(boards);
         let slots = inconsistencies.slots.iter().map(|(board, slot)| (*board, slot.key()));
         let repair = build_repair_with_limit(boards, task_index, slots, self.max_uniform_length);
@@ -283,59 +308,30 @@ impl Network {
         let Device { applied, searched_count, .. } = &mut self.devices[device];
         if std::mem::replace(searched_count, applied.len()) != applied.len() {
             let slices = self.build_next_restoration(device);
-            if slices.is_empty() {
-                self.devices[device].examined_boards = self.devices[device].boards.clone();
-            }
             self.append_repair(device, slices);
         }
         self.repair_depth -= 1;
     }
 
     fn build_next_restoration(&self, device: usize) -> Slices {
-        let Device { boards, applied, examined_boards, has_complete_log: true, .. } = &self.devices[device]
-        else {
+        let Device { boards, applied, has_complete_log: true, .. } = &self.devices[device] else {
             return Vec::new();
         };
         let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
-        let mut restorations = slots.filter_map(|(board, slot)| {
-            let earlier = examined_boards.get(&board).and_then(|state| state.get_slot_by_key(slot.key()));
-            let needs_restoration = needs_restoration(boards, board, slot);
-            if !(needs_restoration
-                || (earlier != Some(slot) && may_need_separation(boards, examined_boards, board, slot))
-                || may_have_late_delete(boards, board, slot))
-            {
-                return None;
-            }
-            let (mut log, mut namesake_log) = (Vec::new(), Vec::new());
-            for (index, LoggedEntry { stamp, slices, .. }) in
-                applied.iter().map(|&index| (index, &self.log[index]))
-            {
-                let dot = Dot { sequence: index as u32, ..Dot::default() };
-                for (board, slice) in slices {
-                    for operation in parse_slice(slice).filter(|other| other.item == slot.key().id) {
-                        let log = if operation.key() == slot.key() { &mut log } else { &mut namesake_log };
-                        log.push(LoggedOperation::new(*board, *stamp, operation).with_dot(dot));
-                    }
+        let incomplete = slots.filter(|(board, slot)| needs_restoration(boards, *board, slot));
+        let mut restorations = incomplete.map(|(board, slot)| {
+            let mut log = Vec::new();
+            for &index in applied {
+                let (entry, dot) = (&self.log[index], Dot { sequence: index as u32, ..Dot::default() });
+                for (board, slice) in entry.translated.as_ref().unwrap_or(&entry.slices) {
+                    let operations = parse_slice(slice).filter(|other| other.key() == slot.key());
+                    log.extend(
+                        operations
+                            .map(|other| LoggedOperation::new(*board, entry.stamp, other).with_dot(dot)),
+                    );
                 }
             }
-            let select_unseen = |head: Dot, earlier: &[(Dot, Stamp)], _| {
-                let past = &self.log[head.sequence as usize].past;
-                let dots = earlier.iter().map(|(dot, _)| *dot);
-                Ok::<_, ()>(Some(dots.filter(|dot| !past.contains(&(dot.sequence as usize))).collect()))
-            };
-            let slices =
-                needs_restoration.then(|| build_restoration(boards, (board, slot.key()), &log, true).slices);
-            (slices.filter(|slices| !slices.is_empty()))
-                .or_else(|| build_late_delete(boards, (board, slot.key()), &log, &namesake_log))
-                .or_else(|| {
-                    build_separation(
-                        boards,
-                        (board, slot.key()),
-                        log.iter().chain(&namesake_log),
-                        select_unseen,
-                    )
-                    .ok()
-                })
+            build_restoration(boards, (board, slot.key()), &log, true).slices
         });
         restorations.find(|slices| !slices.is_empty()).unwrap_or_default()
     }
@@ -379,7 +375,13 @@ impl Network {
     pub fn append_entry(&mut self, device: usize, slices: Slices) {
         slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
         let (past, is_released) = (self.devices[device].applied.clone(), self.devices[device].is_released);
-        self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past, is_released });
+        self.log.push(LoggedEntry {
+            stamp: self.next_stamp(device),
+            slices,
+            translated: None,
+            past,
+            is_released,
+        });
         self.deliver(device, self.log.len() - 1);
     }
 }
@@ -388,7 +390,8 @@ impl Network {
 pub fn replay_entries<'a>(entries: impl IntoIterator<Item = &'a LoggedEntry>, board: BoardId) -> BoardState {
     let mut state = BoardState::default();
     for entry in entries {
-        let slices = entry.slices.iter().filter(|(other, _)| *other == board);
+        let slices =
+            entry.translated.as_ref().unwrap_or(&entry.slices).iter().filter(|(other, _)| *other == board);
         slices.for_each(|(_, slice)| state.apply_slice(board, entry.stamp, slice));
     }
     state

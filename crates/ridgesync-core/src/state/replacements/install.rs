@@ -33,12 +33,12 @@ pub(crate) enum BoardSource {
 impl State {
     /// Those of `boards` that the log alone gives at `cut`.
     pub fn find_rebuildable_boards(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        // `replica::births` rebuilds these, after it has translated the log.
+        let boards = boards.difference(self.replacements.get_boards(Defect::ProvisionalIds));
         let omitted = cut.difference(&self.whole);
         if omitted.is_empty() {
-            return boards.clone();
+            return boards;
         }
-        // Births follow from the causal past on all boards.
-        let boards = boards.difference(self.replacements.get_boards(Defect::ProvisionalIds));
         boards.difference(&self.coverage.find_uncovered_boards(&boards, &omitted))
     }
 

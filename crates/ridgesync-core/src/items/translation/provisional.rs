@@ -1,0 +1,256 @@
+//! What a device that cannot translate shows until snapshots replace its boards.
+//!
+//! A slot of a task with an untranslated birth is *provisional*, and local writes to it are untranslated too. If the task has
+//! never left the board of its create, the slot gets its birth at once. A slot with a translated birth that may be of the same
+//! task as a provisional one loses that birth, so that the two merge as earlier releases merged them. No operation ever
+//! gets a birth from a guess, so a wrong merge lasts only as long as these boards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::origins::hash_id;
+use crate::items::reserved_names::is_identity_marker;
+use crate::items::{
+    Birth, BoardMap, BoardState, ItemKey, Slot, SlotData, SlotDifference, visit_changed_slots,
+};
+use crate::{BoardId, BoardSet, Stamp};
+
+/// Follows the changes of one device's boards.
+#[derive(Clone, Debug, Default)]
+pub struct ProvisionalSlots {
+    /// The boards as of the last call of `find_changed_boards`, and of `list_relabelings`.
+    searched_boards: BoardMap,
+    relabeled_boards: BoardMap,
+    /// By the hash of an id, the boards with a slot of a moved task of an earlier release.
+    boards_by_id: HashMap<u64, BTreeSet<BoardId>>,
+}
+
+/// Changes the births of slots of one board: those in its list, and then each that its slot proves.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Relabeling {
+    /// For the id and the birth of a slot, the birth and the incarnation of the provisional slot that it becomes or joins.
+    targets: BTreeMap<(Vec<u8>, Birth), (Birth, Stamp)>,
+}
+
+impl ProvisionalSlots {
+    /// The members of `boards` on which a provisional slot has changed since the last call.
+    pub fn find_changed_boards(&mut self, boards: &BoardMap) -> BoardSet {
+        let (earlier, mut changed) =
+            (std::mem::replace(&mut self.searched_boards, boards.clone()), Vec::new());
+        visit_changed_slots(boards, &earlier, |board, slot| {
+            let key = slot.key();
+            if !key.birth.is_untranslated() || key.id.is_empty() || changed.last() == Some(&board) {
+                return;
+            }
+            let data = slot.parse();
+            // The create of a supply with an incarnation can have replaced a task.
+            let has_new_incarnation = |state: &BoardState| {
+                state.get_slot_by_key(key).map_or(Stamp::ZERO, |slot| slot.parse().incarnation)
+                    < data.incarnation
+                    && state.slots_with_id(key.id).any(|other| other.key().birth.is_translated())
+            };
+            if data.is_provisional(board) || earlier.get(&board).is_some_and(has_new_incarnation) {
+                changed.push(board);
+            }
+        });
+        changed.into_iter().collect()
+    }
+
+    /// What the slots need that have changed since the last call. Apply the result, and repeat until it is empty.
+    pub fn list_relabelings(&mut self, boards: &BoardMap) -> BTreeMap<BoardId, Relabeling> {
+        let (earlier, mut changed) =
+            (std::mem::replace(&mut self.relabeled_boards, boards.clone()), Vec::new());
+        visit_changed_slots(boards, &earlier, |board, slot| {
+            if let Some(data) = parse_released_task(board, slot) {
+                if !data.is_unmoved(board) {
+                    self.boards_by_id.entry(hash_id(data.id)).or_default().insert(board);
+                }
+                changed.push((board, slot.clone()));
+            }
+        });
+        let mut relabelings = BTreeMap::<BoardId, Relabeling>::new();
+        changed.sort_by(|left, right| left.1.id_bytes().cmp(right.1.id_bytes()));
+        for changes in changed.chunk_by(|left, right| left.1.id_bytes() == right.1.id_bytes()) {
+            self.relabel_namesakes(boards, changes, &mut relabelings);
+        }
+        relabelings
+    }
+
+    /// Frees the memory that only [`ProvisionalSlots::list_relabelings`] needs.
+    pub fn clear_index(&mut self) {
+        (self.relabeled_boards, self.boards_by_id) = Default::default();
+    }
+
+    /// Adds to `relabelings` what the id of the slots `changes` needs.
+    fn relabel_namesakes(
+        &self,
+        boards: &BoardMap,
+        changes: &[(BoardId, Slot)],
+        relabelings: &mut BTreeMap<BoardId, Relabeling>,
+    ) {
+        let id = changes[0].1.id_bytes();
+        let mut id_boards = self.boards_by_id.get(&hash_id(id)).cloned().unwrap_or_default();
+        id_boards.extend(changes.iter().map(|(board, _)| *board));
+        let states = id_boards.into_iter().filter_map(|board| Some((board, boards.get(&board)?)));
+        let slots = states.flat_map(|(board, state)| {
+            state.slots_with_id(id).filter_map(move |slot| Some((board, parse_released_task(board, slot)?)))
+        });
+        let (translated, provisional): (Vec<_>, Vec<_>) =
+            slots.partition(|(_, slot)| slot.birth.is_translated());
+        let mut targets = BTreeMap::new();
+        for (board, slot) in &provisional {
+            if boards[board].find_proven_birth(*board, slot).is_some() {
+                relabelings.entry(*board).or_default();
+            }
+            let related = translated.iter().filter(|other| may_be_one_task((*board, slot), other));
+            let mut related = Vec::from_iter(related);
+            // Operations without a create stamp are on one task, most likely that which their board shows.
+            if slot.content.created == Stamp::ZERO {
+                related =
+                    Vec::from_iter(related.into_iter().max_by_key(|(_, other)| other.rank_presence(*board)));
+            }
+            for (other_board, other) in related {
+                let target =
+                    ((other_board == board, slot.rank_presence(*board)), slot.birth, slot.incarnation);
+                targets.entry(other.birth).and_modify(|best| *best = target.max(*best)).or_insert(target);
+            }
+        }
+        for (board, slot) in translated {
+            if let Some(&(_, birth, incarnation)) = targets.get(&slot.birth) {
+                relabelings
+                    .entry(board)
+                    .or_default()
+                    .targets
+                    .insert((id.to_vec(), slot.birth), (birth, incarnation));
+            }
+        }
+    }
+}
+
+/// Whether the `provisional` slot on `board` and the `translated` one can be of the same task.
+fn may_be_one_task(
+    (board, provisional): (BoardId, &SlotData<'_>),
+    (other_board, translated): &(BoardId, SlotData<'_>),
+) -> bool {
+    if provisional.content.created.min(translated.content.created) == Stamp::ZERO {
+        return board == *other_board;
+    }
+    let has_other_departure = provisional.tallies.task_balance < provisional.is_located(board).into();
+    if board == *other_board
+        && (provisional.has_replaced(board, translated)
+            || (has_other_departure && translated.is_located(board)))
+    {
+        return true;
+    }
+    if provisional.is_unmoved(board) {
+        return translated.birth == Birth::from_released_create(board, provisional.incarnation);
+    }
+    (board == *other_board || !translated.is_unmoved(*other_board))
+        && !provisional.content.contradicts_create(&translated.content)
+}
+
+fn parse_released_task(board: BoardId, slot: &Slot) -> Option<SlotData<'_>> {
+    let data = slot.key().birth.is_from_earlier_release().then(|| slot.parse())?;
+    (data.birth.is_translated() || data.is_provisional(board)).then_some(data)
+}
+
+impl BoardState {
+    /// Applies `relabeling` to this state of `board`.
+    pub fn relabel_slots(&mut self, board: BoardId, relabeling: &Relabeling) {
+        if !relabeling.targets.is_empty() {
+            self.change_births(board, |state, slot| {
+                let &(birth, incarnation) = relabeling.targets.get(&(slot.id.to_vec(), slot.birth))?;
+                let target = state.get_slot_by_key(ItemKey { id: slot.id, birth }).map(Slot::parse);
+                if target.as_ref().is_some_and(|target| target.has_replaced(board, slot)) {
+                    return Some((birth, Stamp::ZERO));
+                }
+                // With the incarnation 0, the slot of a later task would prove the birth of the first.
+                let is_later = slot
+                    .birth
+                    .board()
+                    .is_some_and(|origin| slot.birth != Birth::from_released_create(origin, Stamp::ZERO));
+                let incarnation = target.map_or(incarnation, |target| target.incarnation.max(incarnation));
+                Some((birth, incarnation.max(Stamp::from_bits(is_later.into()))))
+            });
+        }
+        self.change_births(board, |state, slot| Some((state.find_proven_birth(board, slot)?, Stamp::ZERO)));
+    }
+
+    /// Merges each slot for which `find_target` returns a birth and an incarnation into the slot with those.
+    fn change_births(
+        &mut self,
+        board: BoardId,
+        find_target: impl Fn(&Self, &SlotData<'_>) -> Option<(Birth, Stamp)>,
+    ) {
+        let (mut slots, mut differences, mut buffer) = (BTreeMap::new(), Vec::new(), Vec::new());
+        let mut relabeled = Vec::new();
+        for slot in self.slots() {
+            match parse_released_task(board, slot).and_then(|data| find_target(self, &data)) {
+                Some(target) => relabeled.push((slot, target)),
+                None => _ = slots.insert(slot.key(), slot.clone()),
+            }
+        }
+        for &(slot, (birth, incarnation)) in &relabeled {
+            let change = SlotData { birth, incarnation, ..slot.parse() };
+            match slots.contains_key(&change.key()) {
+                true => SlotDifference { change, base_count: u64::MAX, ..SlotDifference::default() }
+                    .write(board, &mut differences),
+                false => _ = slots.insert(change.key(), change.to_slot(board, &mut buffer)),
+            }
+        }
+        let mut state = Self::default();
+        slots.into_values().for_each(|slot| state.push_slot(slot).expect("the slots are ascending by key"));
+        state.apply_difference(board, &differences);
+        relabeled.iter().for_each(|(slot, _)| state.assign_suffixes(slot.id_bytes()));
+        *self = state;
+    }
+
+    /// The birth of the task in the provisional `slot` on `board`, if no other task can have reached that slot.
+    fn find_proven_birth(&self, board: BoardId, slot: &SlotData<'_>) -> Option<Birth> {
+        let is_proven = (slot.birth, slot.incarnation) == (Birth::Unknown, Stamp::ZERO)
+            && slot.is_unmoved(board)
+            && slot.counters.is_empty()
+            && slot.tallies.task_balance == i64::from(slot.is_located(board))
+            && !slot.content.registers(board).any(|field| is_identity_marker(field.name))
+            && self
+                .slots_with_id(slot.id)
+                .filter(|other| other.key().birth.is_from_earlier_release())
+                .count()
+                == 1;
+        is_proven.then(|| Birth::from_released_create(board, slot.incarnation))
+    }
+}
+
+impl Slot {
+    /// Whether this slot on `board` has applied an untranslated operation that may be on a task.
+    pub fn is_provisional(&self, board: BoardId) -> bool {
+        self.key().birth.is_untranslated() && self.parse().is_provisional(board)
+    }
+}
+
+impl SlotData<'_> {
+    fn is_provisional(&self, board: BoardId) -> bool {
+        let is_supply = (!self.counters.is_empty() || self.tallies.supply_balance < 0)
+            && self.tallies.task_balance == 0
+            && self.locations.iter().all(|key| key.board.is_none_or(|other| other == board));
+        self.birth.is_untranslated() && !self.id.is_empty() && !is_supply
+    }
+
+    /// Whether its keys are that of a create on `board`, and at most a delete.
+    fn is_unmoved(&self, board: BoardId) -> bool {
+        self.has_create(board)
+            && self.locations.iter().all(|key| key.board.is_none_or(|other| other == board))
+    }
+
+    /// Whether its incarnation has started after the task of `other` reached `board`, and is not that task's.
+    fn has_replaced(&self, board: BoardId, other: &SlotData<'_>) -> bool {
+        self.content.created > other.content.created
+            && other.location().is_some_and(|key| key.board == Some(board) && key.stamp < self.incarnation)
+    }
+
+    fn rank_presence(&self, board: BoardId) -> (bool, Option<Stamp>) {
+        (self.is_located(board), self.location().map(|key| key.stamp))
+    }
+}

@@ -1,0 +1,158 @@
+//! What the translated operations say about one task, and what the author of a later entry had seen of that.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+
+use crate::causality::Ancestry;
+use crate::items::reserved_names::is_identity_marker;
+use crate::items::{Address, Content, Effect, Location, Register, SliceOperation, StampedField};
+use crate::store::StoreError;
+use crate::{BoardId, Dot, Stamp};
+
+/// The stamp and the dot of an entry.
+pub(super) type EntryId = (Stamp, Dot);
+
+/// The causal past of one entry at a time. After a failed read its answers are void, and [`CausalPast::finish`] says so.
+pub(super) struct CausalPast<'p, 's> {
+    pub head: EntryId,
+    search: RefCell<(&'p mut Ancestry<'s>, Option<StoreError>)>,
+}
+
+impl<'p, 's> CausalPast<'p, 's> {
+    pub fn new(ancestry: &'p mut Ancestry<'s>) -> Self {
+        Self { head: EntryId::default(), search: RefCell::new((ancestry, None)) }
+    }
+
+    pub fn contains(&self, entry: EntryId) -> bool {
+        let (ancestry, failure @ None) = &mut *self.search.borrow_mut() else { return false };
+        let result = ancestry.precedes(entry, self.head.1);
+        result.map_err(|error| *failure = Some(error)).unwrap_or(false)
+    }
+
+    pub fn finish(self) -> Result<(), StoreError> {
+        self.search.into_inner().1.map_or(Ok(()), Err)
+    }
+}
+
+/// It is built from translated operations alone, so it is equal on a device that has received those and on one that has
+/// translated them.
+#[derive(Default)]
+pub(super) struct TaskHistory<'a> {
+    /// The stamps of its creates.
+    created: Vec<Stamp>,
+    /// Its creates, arrivals and deletes, by the rank of their location key.
+    keys: BTreeMap<(Stamp, Option<BoardId>), EntryId>,
+    /// By name, the versions of each field, each with the first entry that has it.
+    versions: BTreeMap<&'a [u8], Vec<(StampedField<'a>, EntryId)>>,
+    /// The name, the stamp and the address under which an operation has put a value on a board.
+    addresses: HashSet<(&'a [u8], Stamp, Stamp, BoardId)>,
+    /// Whether its authors' slots can have applied operations that its own slots lack.
+    pub has_shared_slot: bool,
+}
+
+impl<'a> TaskHistory<'a> {
+    /// Adds the translated `operation` on `board` of `entry`, except for its versions.
+    pub fn record_operation(&mut self, entry: EntryId, board: BoardId, operation: &SliceOperation<'a>) {
+        let created = match &operation.effect {
+            Effect::Create { .. } => Some(operation.get_stamp(entry.0)),
+            // The create can be written off.
+            Effect::MoveIn { content, .. } => Some(content.created),
+            _ => None,
+        };
+        self.created.extend(created.filter(|stamp| !self.created.contains(stamp)));
+        if let Some(key) = find_written_key(entry.0, board, operation) {
+            self.keys.entry(key.rank()).or_insert(entry);
+        }
+        let fields = list_values(entry.0, operation);
+        self.addresses.extend(fields.map(|field| (field.name, field.stamp, field.arrival, board)));
+    }
+
+    pub fn add_version(&mut self, field: StampedField<'a>, entry: EntryId) {
+        let versions = self.versions.entry(field.name).or_default();
+        let index =
+            versions.partition_point(|(other, _)| (other.stamp, other.value) < (field.stamp, field.value));
+        versions.insert(index, (field, entry));
+    }
+
+    pub fn has_create(&self, stamp: Stamp) -> bool {
+        self.created.contains(&stamp)
+    }
+
+    /// The stamp of its latest create.
+    pub fn get_created(&self) -> Stamp {
+        self.created.iter().copied().max().unwrap_or_default()
+    }
+
+    /// Whether it has had `key`. One with the stamp 0 only links a board.
+    pub fn has_key(&self, key: &Location) -> bool {
+        self.keys.contains_key(&key.rank())
+            || (key.stamp == Stamp::ZERO && self.keys.keys().any(|(_, board)| *board == key.board))
+    }
+
+    /// Whether an operation has put the value of `register` at its address.
+    pub fn has_address(&self, register: &Register<'a>) -> bool {
+        let Register { name, stamp, address: Address { stamp: arrival, board }, .. } = *register;
+        self.addresses.contains(&(name, stamp, arrival, board))
+    }
+
+    /// Whether its winning key in `past` names `board`.
+    pub fn is_located(&self, board: BoardId, past: &CausalPast<'_, '_>) -> bool {
+        let winner = self.keys.iter().rfind(|(_, entry)| past.contains(**entry));
+        winner.is_some_and(|((_, other), _)| *other == Some(board))
+    }
+
+    /// Whether it has had the field `name` in `past`.
+    pub fn has_field(&self, name: &[u8], past: &CausalPast<'_, '_>) -> bool {
+        self.versions.get(name).into_iter().flatten().any(|(_, entry)| past.contains(*entry))
+    }
+
+    /// Whether release 0.4 or 0.5 has given it a birth in `past`.
+    pub fn has_former_birth(&self, past: &CausalPast<'_, '_>) -> bool {
+        self.versions.keys().any(|name| is_identity_marker(name) && self.has_field(name, past))
+    }
+
+    /// The latest version in `past` of each field.
+    pub fn collect_content(&self, past: &CausalPast<'_, '_>) -> Content<'a> {
+        let lists = self.versions.iter().filter(|(name, _)| !is_identity_marker(name));
+        let latest =
+            lists.filter_map(|(_, versions)| versions.iter().rfind(|(_, entry)| past.contains(*entry)));
+        let fields = latest.map(|(field, _)| *field).collect();
+        Content { created: self.get_created(), fields, ..Content::default() }
+    }
+}
+
+/// The location key that `operation` on `board` writes for a client, if its entry has `entry_stamp`.
+pub(super) fn find_written_key(
+    entry_stamp: Stamp,
+    board: BoardId,
+    operation: &SliceOperation<'_>,
+) -> Option<Location> {
+    let stamp = operation.get_stamp(entry_stamp);
+    match &operation.effect {
+        Effect::Create { .. } | Effect::MoveIn { .. } => Some(Location::new(Some(board), stamp)),
+        Effect::MoveOut { to, .. } => Some(Location::new(Some(*to), stamp)),
+        Effect::Delete { .. } => Some(Location::new(None, stamp)),
+        Effect::Update { .. } => None,
+        effect @ Effect::Repair { locations, .. } => {
+            // Release 0.5 undid a repeated request with a *write-back*: a repair whose only key has its own, earlier stamp.
+            let [key] = locations[..] else { return None };
+            (effect.is_delete() || (key.stamp == stamp && stamp < entry_stamp)).then_some(key)
+        }
+    }
+}
+
+/// The values that `operation` writes or carries, if its entry has `entry_stamp`.
+pub(super) fn list_values<'a>(
+    entry_stamp: Stamp,
+    operation: &SliceOperation<'a>,
+) -> impl Iterator<Item = StampedField<'a>> {
+    let written = match &operation.effect {
+        Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
+        _ => &[],
+    };
+    let stamp = operation.get_stamp(entry_stamp);
+    let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
+    written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)).chain(carried)
+}

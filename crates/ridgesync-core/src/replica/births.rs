@@ -1,0 +1,114 @@
+//! Gives the tasks of releases before 0.4 their births: by translating the log if that is whole, and otherwise by marking
+//! their boards for replacement. `items::translation` has the rules.
+
+use std::cell::LazyCell;
+
+use super::Replica;
+use crate::items::{ProvisionalSlots, Translator, WriteOffs};
+use crate::state::{BoardSource, Defect, Event, State};
+use crate::store::{Store, StoreError};
+use crate::{BoardSet, DotSet};
+
+/// What this run has examined and translated.
+#[derive(Debug, Default)]
+pub(super) struct BirthProgress {
+    slots: ProvisionalSlots,
+    /// An archive keeps it once its boards have had a provisional slot, so other fleets pay nothing for it.
+    translator: Option<Translator>,
+    /// Whether a translation of the visible entries is staged.
+    is_staged: bool,
+    /// The wall time at which one was rolled back, or 0 until that is known. It needs more space than a commit does.
+    failure_s: Option<u64>,
+}
+
+impl BirthProgress {
+    pub fn record_flush(&mut self) {
+        self.is_staged = false;
+    }
+
+    pub fn roll_back(&mut self) {
+        *self = Self { failure_s: self.is_staged.then_some(0).or(self.failure_s), ..Self::default() };
+    }
+
+    /// Translates the entries `added` before an archive shows them, which saves it a rebuild of their boards.
+    pub fn translate_late_entries(
+        &mut self,
+        state: &State,
+        store: &mut impl Store,
+        added: &DotSet,
+    ) -> Result<(), StoreError> {
+        // Damaged entries can return untranslated.
+        self.translator.take_if(|_| !state.visible.is_subset(&state.whole));
+        match self.translator.as_mut().filter(|_| !added.is_empty()) {
+            Some(translator) => {
+                translate_entries(translator, state, store, &state.visible.union(added)).map(drop)
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Whether a translation has failed within `retry_s` of `wall_s`.
+    fn is_deferred(&mut self, wall_s: u64, retry_s: u64) -> bool {
+        let failure_s = self.failure_s.map(|time_s| if time_s == 0 { wall_s } else { time_s });
+        self.failure_s = failure_s.filter(|time_s| time_s.abs_diff(wall_s) < retry_s);
+        self.failure_s.is_some()
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Handles the provisional slots that the boards have gained. Call it before the boards are repaired, read or published.
+    pub(super) fn assign_births(&mut self) -> Result<(), StoreError> {
+        if !self.mark_provisional_boards()? {
+            self.births.slots.clear_index();
+            return Ok(());
+        }
+        let (state, wall_s) = (&self.state, self.wall_s);
+        let is_deferred = self.births.is_deferred(wall_s, state.volatile.tuning.translation_retry_s);
+        if !(is_deferred || self.is_fork) && state.visible.is_subset(&state.whole) {
+            return self.translate_log();
+        }
+        loop {
+            let relabelings = self.births.slots.list_relabelings(&self.state.boards);
+            if relabelings.is_empty() {
+                return Ok(());
+            }
+            self.record(Event::SlotsRelabeled(relabelings))?;
+        }
+    }
+
+    /// Marks the boards that have gained a provisional slot. Returns whether any board has that mark.
+    pub(super) fn mark_provisional_boards(&mut self) -> Result<bool, StoreError> {
+        let boards = self.births.slots.find_changed_boards(&self.state.boards);
+        if !boards.is_subset(self.state.replacements.get_boards(Defect::ProvisionalIds)) {
+            self.record(Event::DefectFound(Defect::ProvisionalIds, boards))?;
+        }
+        Ok(!self.state.replacements.get_boards(Defect::ProvisionalIds).is_empty())
+    }
+
+    /// Translates the visible entries, and computes the boards that they or provisional slots have touched from the log.
+    fn translate_log(&mut self) -> Result<(), StoreError> {
+        self.births.is_staged = true;
+        let (state, mut translator) = (&self.state, Translator::default());
+        let changed = translate_entries(&mut translator, state, &mut self.store, &state.visible)?
+            .intersection(&state.active);
+        let boards = changed.union(&BoardSet::union_all(self.state.list_replacement_groups()));
+        let boards = boards.iter().map(|board| (board, BoardSource::Log)).collect();
+        self.record(Event::Installed { boards, added: DotSet::new() })?;
+        self.births.slots.find_changed_boards(&self.state.boards);
+        self.births.translator = self.state.is_archive.then_some(translator);
+        // The entries have other lengths, and the journal refers to their former slices.
+        self.finish_removal()
+    }
+}
+
+fn translate_entries(
+    translator: &mut Translator,
+    state: &State,
+    store: &mut impl Store,
+    cut: &DotSet,
+) -> Result<BoardSet, StoreError> {
+    let reissued_dots = LazyCell::new(|| state.compute_reissued_dots());
+    let write_offs =
+        WriteOffs { dots: &state.applied_write_offs, get_reissue: &|dot| reissued_dots.get_dot(dot) };
+    translator.translate_entries(store, cut, write_offs)
+}
