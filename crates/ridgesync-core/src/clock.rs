@@ -45,13 +45,6 @@ impl Clock {
     }
 }
 
-impl Stamp {
-    /// The stamp of a write-back, which is below each write that follows this one.
-    pub(crate) fn get_write_back_stamp(self) -> Self {
-        self.follow_at(0)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;

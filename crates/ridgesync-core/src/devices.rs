@@ -118,6 +118,7 @@ impl View {
         {
             return self.list_board_holders(store, reissue, board);
         }
+        let transaction = self.0.find_counted_copy(transaction);
         let is_selected = |other: &BoardId| board.is_none_or(|board| board == *other);
         let (state, mut touched) = (&self.0, None::<BoardSet>);
         if state.visible.contains(transaction) {

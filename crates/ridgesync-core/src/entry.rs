@@ -41,7 +41,7 @@ impl RequestHash {
     }
 
     /// The hash of an entry that belongs to this request: `index` is 0 for the creation of a board, and counts the
-    /// compensations from 1.
+    /// compensations of release 0.5 from 1.
     pub(crate) fn derive_hash(self, index: u64) -> Self {
         Self(crate::serialization::compute_hash(&(u8::MAX, self.0, index)) >> (u64::BITS - Self::BIT_COUNT))
     }
@@ -58,7 +58,7 @@ impl RequestHash {
 
 /// Says that the author of an entry had excluded a void entry from its boards, and so has copied no version from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Exemption(u64);
+pub(crate) struct Exemption(u64);
 
 impl Exemption {
     pub fn new(void_dot: Dot) -> Self {
@@ -145,8 +145,7 @@ impl<'a> EntryRef<'a> {
         self.list_header_dots().next().and_then(RequestHash::from_header_dot)
     }
 
-    /// Whether the header has `exemption`.
-    pub fn has_exemption(self, exemption: Exemption) -> bool {
+    pub(crate) fn has_exemption(self, exemption: Exemption) -> bool {
         self.list_tags().any(|tag| tag == exemption.to_header_dot())
     }
 

@@ -47,6 +47,8 @@ pub enum Table {
     Requests = 3,
     /// For each peer, the sets that the next session can refer to. Losing them costs only bytes.
     Baselines = 4,
+    /// The dots of the whole entries for each device and request hash. A recovery builds it again from the entries.
+    RequestEntries = 5,
 }
 
 /// Read access to the log and the tables, usable while another thread writes.

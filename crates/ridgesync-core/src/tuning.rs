@@ -38,9 +38,6 @@ pub struct Tuning {
     pub translation_retry_s: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
-    /// One step of the search for the edits that retries have overwritten reads this many entries, so that sessions do not
-    /// wait for a long log. With 0 there is no search, as on release 0.4.
-    pub max_retry_scan_count: u32,
 }
 
 impl Default for Tuning {
@@ -61,7 +58,6 @@ impl Default for Tuning {
             min_shared_wait_ms: 1_000,
             translation_retry_s: 600,
             max_unsummarized_notice_count: 16,
-            max_retry_scan_count: 1 << 17,
         }
     }
 }
@@ -91,7 +87,6 @@ impl Tuning {
             min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
             translation_retry_s: default.translation_retry_s,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
-            max_retry_scan_count: default.max_retry_scan_count,
         }
     }
 }

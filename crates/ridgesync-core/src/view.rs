@@ -6,7 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::items::{BoardMap, BoardState};
 use crate::state::{KnownCut, State};
-use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
+use crate::{
+    BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Entry, EntryRef, Notice, ReplicaError, SignedNotice,
+};
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
 #[derive(Clone, Debug)]
@@ -174,7 +176,17 @@ impl View {
 
     /// The operator's notices that have reached this device.
     pub fn notices(&self) -> impl Iterator<Item = &SignedNotice> {
-        self.0.notices.values()
+        self.0.notices.values().filter(|signed| signed.notice.is_order())
+    }
+
+    /// The void copies of repeated requests, which the boards are computed without.
+    pub fn excluded_dots(&self) -> &DotSet {
+        self.0.get_excluded_dots()
+    }
+
+    /// `entry` without the operations and the versions of [`View::excluded_dots`], or `None` if it has none.
+    pub fn filter_entry(&self, entry: EntryRef<'_>) -> Option<Entry> {
+        self.0.get_exclusion().filter_entry(entry)
     }
 
     /// Whether a revocation of `device` has reached this device.

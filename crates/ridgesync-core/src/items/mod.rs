@@ -40,6 +40,7 @@ mod transaction;
 mod translation;
 mod unjoined_copies;
 mod value;
+mod void_versions;
 
 pub use board::{BoardMap, BoardState, apply_entry};
 pub use coalesce::coalesce_entries;
@@ -73,3 +74,4 @@ pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
 pub use translation::{ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
+pub(crate) use void_versions::{build_undeletion, find_overruled_delete};

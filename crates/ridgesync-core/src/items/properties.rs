@@ -66,13 +66,7 @@ impl<'a> BoardUpdate<'a> {
 
     /// The slice that makes this update on a board whose state is `state`. Closing a closed board again repeats
     /// its fingerprints: the edits after the first closing stay listed, also if this beats a concurrent reopening.
-    pub(crate) fn build_slice(
-        self,
-        state: &BoardState,
-        stamp: Stamp,
-        wall_s: u64,
-        excludes_retry: impl Fn(&[u8], Stamp) -> bool,
-    ) -> Vec<u8> {
+    pub(crate) fn build_slice(self, state: &BoardState, stamp: Stamp, wall_s: u64) -> Vec<u8> {
         let fingerprints = match self.closed {
             Some(true) if state.is_closed() => encode_fingerprints(state.list_closed_fingerprints()),
             Some(true) => {
@@ -89,7 +83,7 @@ impl<'a> BoardUpdate<'a> {
         let parts = names.iter().zip(parts).map(|(name, value)| Field { name: name.as_bytes(), value });
         let name = self.name.map(|name| Field { name: NAME_FIELD, value: ValueRef::Text(name.as_bytes()) });
         let closed = self.closed.map(|closed| Field { name: CLOSED_FIELD, value: ValueRef::Bool(closed) });
-        build_slice(state, parts.chain(name).chain(closed), stamp, wall_s, excludes_retry)
+        build_slice(state, parts.chain(name).chain(closed), stamp, wall_s)
     }
 }
 
@@ -104,7 +98,7 @@ pub(crate) fn build_acceptance(
         acceptances.iter().map(|(key, value)| (format!("{ACCEPTED_PREFIX}{key}"), *value)).collect();
     let fields =
         named.iter().map(|(name, value)| Field { name: name.as_bytes(), value: ValueRef::Bool(*value) });
-    build_slice(state, fields, stamp, wall_s, |_, _| false)
+    build_slice(state, fields, stamp, wall_s)
 }
 
 impl SliceOperation<'_> {
@@ -119,14 +113,12 @@ impl SliceOperation<'_> {
     }
 }
 
-/// The update of `fields` in an entry with `stamp`, by an author whose clock reads `wall_s`. For a field's name and
-/// stamp, `excludes_retry` says that no write-back can take the successor.
+/// The update of `fields` in an entry with `stamp`, by an author whose clock reads `wall_s`.
 fn build_slice<'a>(
     state: &BoardState,
     fields: impl Iterator<Item = Field<'a>>,
     stamp: Stamp,
     wall_s: u64,
-    _excludes_retry: impl Fn(&[u8], Stamp) -> bool,
 ) -> Vec<u8> {
     let mut fields: SmallVec<[Field<'_>; 6]> = fields.collect();
     fields.sort_unstable_by_key(|field| field.name);

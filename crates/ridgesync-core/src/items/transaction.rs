@@ -33,11 +33,8 @@ pub fn build_slices_at(
     stamp: Stamp,
     wall_s: u64,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    build_slices_with_bounds(boards, operations, (stamp, wall_s), &|_| stamp, &|_, _, _, _| false)
+    build_slices_with_bounds(boards, operations, (stamp, wall_s), &|_| stamp)
 }
-
-/// Whether the write with a stamp to a field or the location (`None`) of an item on a board is known to be no retry.
-pub type RetryExclusion<'a> = &'a dyn Fn(BoardId, ItemKey<'_>, Option<&[u8]>, Stamp) -> bool;
 
 /// Like [`build_slices_at`]. For an item's key, `get_bound` returns an upper bound on the stamps that the transaction's
 /// causal past has written to it on any board, and that its slot lacks.
@@ -46,7 +43,6 @@ pub fn build_slices_with_bounds(
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
     get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
-    _excludes_retry: RetryExclusion<'_>,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     fold_operations(boards, operations, (stamp, wall_s), get_bound, SizeLimits::Standard)
 }

@@ -5,15 +5,12 @@ use super::unverified_boards::convert_marks;
 use super::{check_installed_boards, drop_staged_snapshot, store5};
 use crate::clock::Clock;
 use crate::items::BoardState;
-use crate::serialization::serialize;
 use crate::state::board_mirror::{Flags, Record, Summary};
 use crate::state::{
     AddedState, Age, BoardLabel, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut,
     Neighborhood, Origin, Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport,
-    take_value,
 };
 use crate::store::{StoreError, describe_damage};
-use crate::writes::Overwrite;
 use crate::{Notice, SignedNotice, Stamp};
 
 pub(super) fn convert_state(
@@ -68,10 +65,7 @@ pub(super) fn convert_state(
         added: AddedState {
             saved_format: added.saved_format,
             refill_arrivals_s: added.refill_arrivals_s,
-            returned_requests: added.returned_requests,
-            overwrites: convert_overwrites(&added.overwrites)?.into(),
-            retry_markers: added.retry_markers,
-            may_lack_retry_markers: added.may_lack_retry_markers,
+            unindexed_requests: Default::default(),
             join_times_s: added.join_times_s,
             rejoined_boards: added.rejoined_boards,
             undated_joins: added.undated_joins,
@@ -156,8 +150,6 @@ pub(super) fn convert_event(
         BoardsRestored(boards) => Event::BoardsRestored(boards),
         EntriesDropped(dots) => Event::EntriesDropped(dots),
         RefillRequestDated(device, wall_s) => Event::RefillRequestDated(device, wall_s),
-        RequestsReturned(dots) => Event::RequestsReturned(dots),
-        RequestsChecked(dots) => Event::RequestsChecked(dots),
         JoinsDated { wall_s } => Event::JoinsDated { wall_s },
         JoinsConfirmed(boards) => Event::JoinsConfirmed(boards),
         StagedUnverified(boards) => Event::DefectStaged(Defect::Unverified, boards),
@@ -166,10 +158,12 @@ pub(super) fn convert_event(
         NamesShared(boards) => Event::NamesShared(boards),
         TransferUnverified | RefillingTabletLearned(_) => return Ok(None),
         CopyHolderRemoved(device) => Event::CopyHolderRemoved(device),
-        VersionsOverwritten(overwrites) => Event::VersionsOverwritten(convert_overwrites(&overwrites)?),
-        OverwritesChecked => Event::OverwritesChecked,
-        RetriesMarked(dots) => Event::RetriesMarked(dots),
-        RetryMarkersSearched => Event::RetryMarkersSearched,
+        RequestsReturned(_)
+        | RequestsChecked(_)
+        | VersionsOverwritten(_)
+        | OverwritesChecked
+        | RetriesMarked(_)
+        | RetryMarkersSearched => return Ok(None),
         ForeignWritesLearned(writes) => Event::ForeignWritesLearned(writes),
         FutureAgesRemoved { wall_s } => Event::FutureAgesRemoved { wall_s },
         TransactionsRecovered(dots) => Event::TransactionsRecovered(dots),
@@ -229,10 +223,6 @@ fn convert_piece(
     origin_ids: &mut OriginIds,
 ) -> Result<Piece, StoreError> {
     Ok(Piece { origin_id: origin_ids.convert_id(stored.origin_id, snapshots)?, ..stored.try_into()? })
-}
-
-fn convert_overwrites(stored: &[store5::Overwrite]) -> Result<Vec<Overwrite>, StoreError> {
-    take_value(&mut &serialize(&stored)[..])
 }
 
 pub(super) fn compute_stored_id(origin: &Origin) -> u64 {

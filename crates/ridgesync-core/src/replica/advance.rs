@@ -73,12 +73,10 @@ impl<S: Store> Replica<S> {
                 || replica.extend_unless_repairs_may_arrive(now)?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
-                || replica.compensate_repeated_requests(now)?
-                || replica.revert_repeated_writes(now)?
-                || replica.revert_marked_retries(now)?
                 || replica.leave_kept_boards()?
                 || replica.leave_closed_boards(now)?
-                || replica.expire_backlog(now)?;
+                || replica.expire_backlog(now)?
+|| replica.index_released_entries()?;
             replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
                 replica.downloads.has_served_join = false;

@@ -7,11 +7,10 @@ use super::local_writes::MAX_BOARD_NAME_LENGTH;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
-use crate::items::{BoardUpdate, ConflictId, ItemKey, build_acceptance};
+use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::peer_cache::load_name_stamps;
 use crate::state::{BoardLabel, Event};
 use crate::store::{Store, StoreError};
-use crate::writes::WriteTarget;
 use crate::{BoardId, Dot, Entry, Time};
 
 impl<S: Store> Replica<S> {
@@ -23,7 +22,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        let dot = self.commit_slices(request_id, now, |state, stamp, future_stamps| {
+        let dot = self.commit_slices(request_id, now, |state, stamp, _| {
             if let Some(name) = update.name {
                 check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
                 if name.trim().is_empty() {
@@ -32,9 +31,7 @@ impl<S: Store> Replica<S> {
                     )));
                 }
             }
-            let slice = update.build_slice(state.get_board(board)?, stamp, now.wall_s, |field, stamp| {
-                future_stamps.is_own_write(&WriteTarget::new(board, ItemKey::default(), Some(field)), stamp)
-            });
+            let slice = update.build_slice(state.get_board(board)?, stamp, now.wall_s);
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
         })?;

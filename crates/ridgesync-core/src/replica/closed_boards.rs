@@ -57,7 +57,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Leaves each board that was closed while this tablet stored it, once archives have all of its entries. It waits while a
-    /// reopening may be on its way: in a download, among archived entries, held back, or in a write-back. Returns whether
+    /// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether
     /// it left any.
     pub(super) fn leave_closed_boards(&mut self, now: Time) -> Result<bool, StoreError> {
         if self.state.is_archive {
@@ -68,7 +68,7 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         if state.closing_boards.is_empty()
             || state.lacks_archived_entries()
-            || !state.added.overwrites.is_empty()
+            || !state.select_withheld_boards(&state.closing_boards).is_empty()
             || self.downloads.is_open(Download::Other, now)
         {
             return Ok(false);

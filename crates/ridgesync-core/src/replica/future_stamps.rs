@@ -10,7 +10,6 @@ use super::Replica;
 use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
 use crate::serialization::compute_hash;
 use crate::store::{Store, StoreError, StoreReader};
-use crate::writes::{Write, WriteTarget};
 use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, WriterId};
 
 /// The most entries that one commit reads, and the most ids that are remembered.
@@ -23,9 +22,6 @@ const UNBOUNDED: Stamp = Stamp::MAX;
 pub(super) struct FutureStamps {
     all: StampBounds,
     beyond_repairs: Option<UnrepairedBounds>,
-    /// The hashes of the targets and stamps of this run's recent writes that have no marker. A later marker follows
-    /// the next commit, so no write-back can tie with that commit.
-    own_writes: HashSet<u64>,
 }
 
 /// The bounds for the entries outside a cut that an archive has shown. Within it, each task's board has all its stamps.
@@ -50,21 +46,6 @@ struct StampBounds {
 }
 
 impl FutureStamps {
-    pub fn is_own_write(&self, target: &WriteTarget, stamp: Stamp) -> bool {
-        self.own_writes.contains(&compute_hash(&(target, stamp)))
-    }
-
-    pub fn add_own_writes(&mut self, writes: &[Write]) {
-        if self.own_writes.len() > MAX_SCANNED_COUNT {
-            self.own_writes.clear();
-        }
-        self.own_writes.extend(writes.iter().map(|(target, version)| compute_hash(&(target, version.stamp))));
-    }
-
-    pub fn clear_own_writes(&mut self) {
-        self.own_writes.clear();
-    }
-
     pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
         // The stamps of a task of release 0.3 can reach its board after the conflict, from the archive's log.
         let beyond_repairs = self

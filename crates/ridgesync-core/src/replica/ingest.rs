@@ -103,7 +103,13 @@ impl<S: Store> Replica<S> {
             Delivery::FirstNames(names) => self.learn_first_names(names),
             Delivery::NamesConfirmed(confirmed) => self.confirm_names(confirmed),
             Delivery::Notices(notices) => {
-                notices.into_iter().try_for_each(|signed| self.learn_notice(signed))
+                let is_new = |signed: &SignedNotice| {
+                    signed.notice.is_valid() && !state.notices.contains_key(&signed.notice)
+                };
+                let (orders, reports): (Vec<_>, Vec<_>) =
+                    notices.into_iter().filter(is_new).partition(|signed| signed.notice.is_order());
+                orders.into_iter().try_for_each(|signed| self.learn_order(signed))?;
+                self.learn_duplicates(reports.into_iter().map(|signed| signed.notice).collect())
             }
             Delivery::Neighbors(boards) if state.neighborhood.is_known(&boards) => Ok(()),
             Delivery::Neighbors(boards) => {
@@ -229,7 +235,10 @@ impl<S: Store> Replica<S> {
         counters.foreign_bytes = (counters.foreign_bytes + added_bytes).saturating_sub(replaced_bytes);
         let whole: DotSet =
             entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
-        if whole.is_empty() { Ok(()) } else { self.record(Event::Stored(whole)) }
+        if !whole.is_empty() {
+            self.record(Event::Stored(whole))?;
+        }
+        self.find_duplicates(&entries)
     }
 
     fn learn_archived(&mut self, cut: &DotSet) -> Result<(), StoreError> {
@@ -252,11 +261,7 @@ impl<S: Store> Replica<S> {
         self.state.find_forwarded(stored).map_or(Ok(()), |dot| self.record(Event::Forwarded(dot)))
     }
 
-    fn learn_notice(&mut self, signed: SignedNotice) -> Result<(), StoreError> {
-        let notice = signed.notice;
-        if !notice.is_valid() || self.state.notices.contains_key(&notice) {
-            return Ok(());
-        }
+    fn learn_order(&mut self, signed: SignedNotice) -> Result<(), StoreError> {
         self.record(Event::NoticeLearned(signed))?;
         self.apply_write_offs().map(drop)
     }
@@ -292,6 +297,9 @@ fn limit_age(age: Age, wall_s: u64) -> Age {
 fn merge_slices(entry: &mut Entry, other: EntryRef<'_>) {
     if !entry.as_ref().is_whole() {
         let slices: BTreeMap<BoardId, &[u8]> = other.slices().chain(entry.as_ref().slices()).collect();
-        *entry = Entry::new(entry.dot, entry.stamp, None, slices);
+        // A release before 0.6 has trimmed entries without their tags.
+        let tagged =
+            if other.list_tags().next().is_some() && !other.is_whole() { other } else { entry.as_ref() };
+        *entry = tagged.with_slices(slices);
     }
 }

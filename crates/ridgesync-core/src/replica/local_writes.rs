@@ -1,15 +1,13 @@
 //! What local clients change: boards, the replica set and transactions.
 
 use super::future_stamps::FutureStamps;
-use super::write_backs::may_tie_with_write_back;
 use super::{Replica, RequestOutcome};
-use crate::entry::RequestHash;
+use crate::entry::{Exemption, RequestHash};
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
-use crate::writes::WriteTarget;
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
 
 /// The longest board name, in bytes.
@@ -123,9 +121,6 @@ impl<S: Store> Replica<S> {
                 operations,
                 (stamp, now.wall_s),
                 &|id| future_stamps.get_bound(id),
-                &|board, key, field, stamp| {
-                    future_stamps.is_own_write(&WriteTarget::new(board, key, field), stamp)
-                },
             )?)
         })
     }
@@ -211,15 +206,10 @@ impl<S: Store> Replica<S> {
         self.run_staged(Self::repair_inconsistent_tasks)?;
         self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
         let mut clock = self.state.counters.clock;
-        let mut stamp = clock.issue_stamp(now.wall_s);
-        let mut slices = build(&self.state, stamp, &self.future_stamps)?;
-        if may_tie_with_write_back(&self.state, stamp, &slices) {
-            stamp = clock.issue_successor();
-            slices = build(&self.state, stamp, &self.future_stamps)?;
-        }
+        let stamp = clock.issue_stamp(now.wall_s);
+        let slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
-            stamp = replica.prepare_write_back(stamp, &mut slices, request_id.is_some())?;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
@@ -235,11 +225,14 @@ impl<S: Store> Replica<S> {
     ) -> Result<Dot, StoreError> {
         let dot = self.allocate_dot();
         let dependencies = self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer);
-        let header: Vec<Dot> =
-            request_hash.map(RequestHash::to_header_dot).into_iter().chain(dependencies).collect();
+        let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
+        let tags = request_hash.map(RequestHash::to_header_dot).into_iter().chain(exemptions);
+        let header: Vec<Dot> = tags.chain(dependencies).collect();
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
-        self.store.put_entries(&[Entry::new(dot, stamp, Some(&header), slices)])?;
+        let entries = [Entry::new(dot, stamp, Some(&header), slices)];
+        self.store.put_entries(&entries)?;
         self.record(Event::Committed(dot))?;
+        self.find_duplicates(&entries)?;
         Ok(dot)
     }
 }

@@ -6,6 +6,7 @@ mod births;
 mod board_updates;
 mod closed_boards;
 mod downloads;
+mod duplicates;
 mod eviction;
 mod full_disk;
 mod future_stamps;
@@ -14,14 +15,12 @@ mod hidden_boards;
 mod imports;
 mod ingest;
 mod local_writes;
-mod marked_retries;
 mod names;
 mod persistence;
 mod private_boards;
 mod recovery;
 mod refills;
 mod repair;
-mod repeated_requests;
 mod replacement;
 mod reports;
 mod requests;
@@ -29,7 +28,6 @@ mod restoration;
 mod sharing;
 mod slot_expiry;
 mod snapshots;
-mod write_backs;
 mod write_offs;
 
 use std::sync::Arc;
@@ -39,7 +37,6 @@ use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
-use self::marked_retries::RetrySearch;
 pub(crate) use self::names::ConfirmedNames;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
@@ -112,6 +109,8 @@ pub struct Replica<S> {
     changes: Vec<Change>,
     /// The writer of this run, once it has committed.
     writer: Option<WriterId>,
+    /// Every writer that this run has used.
+    run_writers: Vec<WriterId>,
     /// The highest writer of this run whose commit has failed.
     failed_writer: Option<WriterId>,
     /// The number of values drawn from `config.seed`.
@@ -127,7 +126,6 @@ pub struct Replica<S> {
     births: BirthProgress,
     restoration: RestorationProgress,
     future_stamps: FutureStamps,
-    retry_search: Option<RetrySearch>,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
     /// Set by [`Replica::fork`]. The original writes the repairs.
@@ -190,6 +188,7 @@ impl<S: Store> Replica<S> {
             journal_record: Vec::new(),
             changes: Vec::new(),
             writer: None,
+            run_writers: Vec::new(),
             failed_writer: None,
             draw_count: 0,
             next_board_counter: 0,
@@ -198,7 +197,6 @@ impl<S: Store> Replica<S> {
             births: BirthProgress::default(),
             restoration: RestorationProgress::default(),
             future_stamps: FutureStamps::default(),
-            retry_search: None,
             expiry: ExpiryProgress::default(),
             task_index,
             has_unchecked_changes: true,
@@ -295,7 +293,6 @@ impl<S: Store> Replica<S> {
             births,
             restoration,
             future_stamps,
-            retry_search,
             has_unchecked_changes,
             downloads,
             measured_update_count,
@@ -304,6 +301,7 @@ impl<S: Store> Replica<S> {
             store: _,
             flushed: _,
             writer: _,
+            run_writers: _,
             failed_writer: _,
             draw_count: _,
             next_board_counter: _,
@@ -321,7 +319,6 @@ impl<S: Store> Replica<S> {
         births.roll_back();
         *restoration = RestorationProgress::default();
         *future_stamps = FutureStamps::default();
-        *retry_search = None;
         *has_unchecked_changes = true;
         // The host can drop the end of a response with the failed work. One that continues reports itself again.
         *downloads = Downloads::default();
@@ -406,6 +403,7 @@ impl<S: Store> Replica<S> {
             let first = Dot::new(WriterId::create_successor(device, latest, self.draw_random()), 1);
             if !known.iter().any(|dots| dots.contains(first)) {
                 self.writer = Some(first.writer);
+                self.run_writers.push(first.writer);
                 return first;
             }
         }

@@ -70,7 +70,7 @@ fn plan_rebase(state: &State) -> Option<Installation> {
     if sources.len() < replaced.len() {
         return None;
     }
-    let rebuilt = BoardSet::union_all(state.list_replacement_groups());
+    let rebuilt = state.find_boards_to_rebuild(&cut);
     for board in state.active.difference(&replaced).iter() {
         sources.push((board, if rebuilt.contains(board) { BoardSource::Log } else { BoardSource::Shown }));
     }

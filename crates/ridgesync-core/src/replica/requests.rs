@@ -6,9 +6,8 @@ use super::Replica;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::serialization::serialize;
-use crate::state::Event;
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Dot, DotSet, Entry, WriterId};
+use crate::{BoardId, Dot, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -132,11 +131,7 @@ impl<S: Store> Replica<S> {
 
     /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
     pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        self.index_retry_markers(entries)?;
-        let own = entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device);
-        let returned: DotSet = own.clone().map(|entry| entry.dot).collect();
-        let has_request = own.clone().any(|entry| entry.as_ref().request_hash().is_some());
-        for entry in own.filter(|entry| entry.as_ref().is_whole()) {
+        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device) {
             if let Some(key) = entry.as_ref().request_hash().map(create_hash_key)
                 && self.store.get_value(Table::Requests, &key)?.is_none()
             {
@@ -144,7 +139,7 @@ impl<S: Store> Replica<S> {
                 self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
             }
         }
-        if has_request { self.record(Event::RequestsReturned(returned)) } else { Ok(()) }
+        Ok(())
     }
 }
 

@@ -5,10 +5,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
+use crate::causality::select_outside_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_orphan_repair,
-    build_restoration, build_value_restoration, can_identify_orphan, has_substituted_copy, is_orphan,
-    may_have_unmarked_substitute, needs_restoration, parse_slice, visit_changed_slots,
+    build_restoration, build_undeletion, build_value_restoration, can_identify_orphan, find_overruled_delete,
+    has_substituted_copy, is_orphan, may_have_unmarked_substitute, needs_restoration, parse_slice,
+    visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time};
@@ -45,6 +47,8 @@ pub(super) struct RestorationProgress {
 struct LogSearch {
     slots: Vec<SlotKey>,
     scanned: DotSet,
+    /// The void copies that `operations` are filtered for.
+    excluded: DotSet,
     /// The entries of `operations` that have a request hash.
     requests: BTreeSet<Dot>,
     /// For the id of each of `slots`, the operations so far.
@@ -93,6 +97,8 @@ impl<S: Store> Replica<S> {
             if slot.is_provisional(board) {
                 return;
             }
+            // A void copy leaves the same gaps as a written-off entry.
+            let has_write_offs = has_write_offs || self.state.get_exclusion().has_write(board, slot.key());
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
@@ -105,7 +111,7 @@ impl<S: Store> Replica<S> {
                     && (needs_restoration(&boards, board, slot)
                         || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot)))
             };
-            if needs_log {
+            if needs_log || (has_write_offs && self.find_overruled_delete((board, slot.key())).is_some()) {
                 self.restoration.queued.push(get_slot_key());
             }
             if is_orphan {
@@ -170,6 +176,7 @@ impl<S: Store> Replica<S> {
             let log = Vec::from_iter(search.list_operations(&id).filter(|logged| logged.has_key(key)));
             let is_log_complete =
                 is_log_complete || self.has_all_operations(key, search.list_operations(&id));
+            self.undelete_item((board, key), &log, now)?;
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration = self.build_next_restoration((board, key), &log, is_log_complete);
                 if restoration.slices.is_empty() {
@@ -186,11 +193,16 @@ impl<S: Store> Replica<S> {
 
     /// Adds some of the visible entries that it lacks to `search`. Returns whether it has them all.
     fn continue_search(&self, search: &mut LogSearch) -> Result<bool, StoreError> {
+        if search.excluded != *self.state.get_excluded_dots() {
+            (search.excluded, search.scanned) = (self.state.get_excluded_dots().clone(), DotSet::new());
+            search.operations.values_mut().for_each(Vec::clear);
+        }
+        let exclusion = self.state.get_exclusion();
         let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
         let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
         self.store.scan_entries(&ranges, &mut |entry| {
             for (board, slice) in entry.slices() {
-                for operation in parse_slice(slice) {
+                for operation in parse_slice(&exclusion.filter_slice(entry, board, slice)) {
                     if let Some(operations) = search.operations.get_mut(operation.item) {
                         search.requests.extend(entry.request_hash().map(|_| entry.dot));
                         operation
@@ -201,6 +213,32 @@ impl<S: Store> Replica<S> {
         })?;
         search.scanned.insert_all(&ranges.into_iter().collect());
         Ok(unscanned.is_subset(&search.scanned))
+    }
+
+    fn find_overruled_delete(&self, target @ (board, key): (BoardId, ItemKey<'_>)) -> Option<Stamp> {
+        find_overruled_delete(
+            &self.state.boards,
+            target,
+            self.state.get_exclusion().find_arrival(board, key)?,
+        )
+    }
+
+    /// Shows the item of the slot `target` again, if it was edited while a void copy overruled its delete. `log` has its operations.
+    fn undelete_item(
+        &mut self,
+        target @ (board, key): (BoardId, ItemKey<'_>),
+        log: &[LoggedOperation<'_>],
+        now: Time,
+    ) -> Result<(), StoreError> {
+        let Some(delete_stamp) = self.find_overruled_delete(target) else { return Ok(()) };
+        let repair = build_undeletion(&self.state.boards, target, delete_stamp, log, |edit, deletes| {
+            let outside = select_outside_past(&self.store, edit, deletes, &mut { u64::MAX });
+            outside.map(|outside| outside.is_some_and(|outside| outside.is_empty()))
+        })?;
+        if repair.is_none() && !self.is_log_complete() {
+            self.restoration.deferred.push((key.id.to_vec(), key.birth, board));
+        }
+        repair.map_or(Ok(()), |slice| self.append_restoration(&mut [(board, slice)], now))
     }
 
     /// The next entry that the slot `target` needs. `log` has the operations on its key.

@@ -38,6 +38,8 @@ impl<S: Store> Replica<S> {
         if options.defect.is_some() {
             boards = boards.difference(&state.find_partial_replacements(&boards));
         }
+        let rejected = pieces.iter().filter(|(board, piece)| !state.accepts_piece(&origin, *board, piece));
+        boards = boards.difference(&rejected.map(|(board, _)| *board).collect());
         if boards.is_empty() || !state.accepts_origin(&origin) {
             return Ok(());
         }

@@ -34,8 +34,12 @@ pub(super) struct NoticeExchange {
 
 impl NoticeExchange {
     pub fn receive_notices(&mut self, notices: Vec<SignedNotice>, channel: &mut Channel) {
-        self.exchanged.extend(notices.iter().map(|signed| signed.notice));
-        channel.deliveries.push(Delivery::Notices(notices));
+        self.exchanged.extend(notices.iter().map(|signed| signed.notice.clone()));
+        // Each delivery can make the replica replace boards.
+        match channel.deliveries.last_mut() {
+            Some(Delivery::Notices(earlier)) => earlier.extend(notices),
+            _ => channel.deliveries.push(Delivery::Notices(notices)),
+        }
     }
 
     pub fn receive_summary(&mut self, summary: Vec<(u32, u32)>) -> Result<(), DecodeError> {
@@ -85,7 +89,7 @@ impl NoticeExchange {
             due.sort_by_cached_key(|signed| hash_notice(&signed.notice));
             is_finished = !(0..BUCKET_COUNT).any(is_awaited);
         }
-        self.exchanged.extend(due.iter().map(|signed| signed.notice));
+        self.exchanged.extend(due.iter().map(|signed| signed.notice.clone()));
         due.chunks(NOTICES_PER_FRAME).for_each(|notices| channel.send(Message::Notices(notices.to_vec())));
         is_finished
     }

@@ -14,14 +14,8 @@ pub(crate) struct AddedState {
     pub saved_format: u32,
     /// The wall time from which the lifetime of each device's open refill request counts.
     pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
-    /// The own entries that peers have returned, and that have not been searched for repeated requests.
-    pub returned_requests: crate::DotSet,
-    /// What requests overwrote while this device showed own entries without their request hashes.
-    pub overwrites: imbl::Vector<crate::writes::Overwrite>,
-    /// The entries that mark a retry, on a device that keeps its whole log.
-    pub retry_markers: crate::DotSet,
-    /// Whether this archive has not yet searched the entries that it stored under an earlier release for those.
-    pub may_lack_retry_markers: bool,
+    /// The entries that an earlier release has stored, until [`Table::RequestEntries`](crate::store::Table) has their requests.
+    pub unindexed_requests: crate::DotSet,
     /// The wall time at which a user joined each board, until its state is known to be no older than that.
     pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
     /// Those of which this device had retained a copy. That copy can be shown, still outdated, at the end of a download.

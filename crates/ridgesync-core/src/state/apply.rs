@@ -4,6 +4,7 @@ use super::cuts::MAX_BOARD_HEAD_COUNT;
 use super::slice_batch::SliceBatch;
 use super::{PreparedBoards, State};
 use crate::causality::{DependencyGraph, close_cut};
+use crate::duplicates::Exclusion;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Cut, Dot, DotRange, DotSet, Stamp};
 
@@ -29,6 +30,8 @@ pub(crate) struct LoadedStep {
 struct StepInputs {
     added: DotSet,
     dot_sets: [DotSet; 2],
+    /// The void copies that the boards exclude after the step.
+    excluded: DotSet,
     board_sets: [BoardSet; 2],
 }
 
@@ -62,13 +65,15 @@ impl State {
         } else {
             added
         };
+        let inputs = self.collect_step_inputs(added);
+        let exclusion = Exclusion::new(self.get_copy_index(), &inputs.excluded);
         store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
             if self.is_archive {
                 foreign_boards.extend(self.added.foreign_writes.list_new_boards(entry));
             }
-            let is_applied =
-                !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
+            let is_applied = !shown_reissues.contains(entry.dot)
+                && batch.insert(entry, &self.volatile.active_filter, exclusion);
             if (!is_applied || self.is_gateway()) && unarchived.contains(entry.dot) {
                 custody_bytes += self.count_foreign_bytes(entry);
             }
@@ -90,7 +95,7 @@ impl State {
             forwarded = close_cut(store, &base, &forwarded)?.intersection(&unforwarded);
         }
         Ok(LoadedStep {
-            inputs: self.collect_step_inputs(added),
+            inputs,
             boards: batch.list_boards().collect(),
             batch,
             graph,
@@ -119,6 +124,7 @@ impl State {
         StepInputs {
             added: added.clone(),
             dot_sets: [self.archived.to_dots(), self.pinned_dots.clone()],
+            excluded: self.find_excluded_after(added),
             board_sets: [self.active.clone(), self.joining.clone()],
         }
     }
@@ -138,6 +144,7 @@ impl State {
             prepared,
             ..
         } = step;
+        self.extend_excluded(inputs.excluded);
         self.visible = self.visible.extend(&inputs.added);
         self.counters.custody_bytes += custody_bytes;
         if !forwarded.is_empty() {
@@ -168,6 +175,7 @@ impl State {
         self.add_dependencies(&batch.entries, &DotSet::new(), &graph);
         self.shorten_board_heads(&boards);
         batch.remove_entries_within(&self.hidden);
+        batch.entries.retain(|(_, dot)| !self.get_excluded_dots().contains(*dot));
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Some(Change { transactions, boards, ..change })

@@ -313,7 +313,7 @@ impl Decoder {
             Record::Name(board, name) => set_value(&mut state.names, board, name),
             Record::FirstName(board, name) => set_value(&mut state.added.first_names, board, name),
             Record::Label(board, label) => set_value(&mut state.labels, board, label),
-            Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
+            Record::Notice(signed) => drop(state.notices.insert(signed.notice.clone(), signed)),
             Record::Flags(flags) => {
                 [state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
                 [state.hidden, state.closing_boards, state.unshared_boards] = flags.board_sets;

@@ -115,10 +115,10 @@ pub(crate) enum Event {
     EntriesDropped(DotSet),
     /// Maintenance has first seen the present version of the device's refill request at this wall time.
     RefillRequestDated(DeviceId, u64),
-    /// Peers have returned these own entries, of which some have a request hash.
-    RequestsReturned(DotSet),
-    /// These returned entries have been searched for repeated requests.
-    RequestsChecked(DotSet),
+    /// Notices of repeated requests.
+    DuplicatesLearned(Vec<crate::Notice>),
+    /// The requests of these entries of an earlier release have been indexed.
+    RequestsIndexed(DotSet),
     /// The undated joins were requested at `wall_s`.
     JoinsDated {
         wall_s: u64,
@@ -135,14 +135,6 @@ pub(crate) enum Event {
     NamesShared(BoardSet),
     /// This archive no longer counts on the copies that the device keeps.
     CopyHolderRemoved(DeviceId),
-    /// A request that may be a repeated one overwrites these versions.
-    VersionsOverwritten(Vec<crate::writes::Overwrite>),
-    /// The recorded overwrites need no further write-back.
-    OverwritesChecked,
-    /// These entries mark retries.
-    RetriesMarked(DotSet),
-    /// `RetriesMarked` has named every marker in the visible cut.
-    RetryMarkersSearched,
     ForeignWritesLearned(super::ForeignWrites),
     FutureAgesRemoved {
         wall_s: u64,
@@ -159,6 +151,19 @@ pub(crate) enum Event {
 impl State {
     /// Applies `event`, and returns the change that users can see, if any. The change has no cursor yet.
     pub fn apply_event(
+        &mut self,
+        event: Event,
+        store: &dyn StoreReader,
+    ) -> Result<Option<Change>, StoreError> {
+        let changes_cut = matches!(event, Event::Advanced(..) | Event::VisibleCutLowered(_));
+        let change = self.run_transition(event, store)?;
+        if changes_cut || change.is_some() {
+            self.update_void_copies();
+        }
+        Ok(change)
+    }
+
+    fn run_transition(
         &mut self,
         event: Event,
         store: &dyn StoreReader,
@@ -190,13 +195,12 @@ impl State {
                     self.added.foreign_writes.boards = self.active.clone();
                 }
                 crate::migration::mark_all_unverified(self);
-                self.added.returned_requests = self.select_own_dots(&self.whole);
-                self.added.may_lack_retry_markers = self.is_archive;
                 self.added.saved_format = 5;
             }
             StoreUpgraded => {
                 // The transfers of an earlier release can have its defects.
                 (self.transfer, self.volatile.applied_transfer) = (None, None);
+                self.added.unindexed_requests = self.whole.clone();
                 self.added.saved_format = super::STORE_FORMAT_VERSION;
             }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
@@ -263,15 +267,8 @@ impl State {
             JoinsConfirmed(boards) => {
                 boards.iter().for_each(|board| _ = self.added.join_times_s.remove(&board))
             }
-            RequestsReturned(dots) => {
-                self.added.returned_requests = self.added.returned_requests.union(&dots)
-            }
-            VersionsOverwritten(writes) => self.added.overwrites.extend(writes),
-            OverwritesChecked => self.added.overwrites.clear(),
-            RetryMarkersSearched => self.added.may_lack_retry_markers = false,
-            RetriesMarked(dots) => _ = self.added.retry_markers.insert_all(&dots),
-            RequestsChecked(dots) => {
-                self.added.returned_requests = self.added.returned_requests.difference(&dots)
+            RequestsIndexed(dots) => {
+                self.added.unindexed_requests = self.added.unindexed_requests.difference(&dots)
             }
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => {
@@ -330,7 +327,12 @@ impl State {
                 if let crate::Notice::Revocation { device } = signed.notice {
                     self.added.copy_holders.remove_holder(device);
                 }
-                self.notices.insert(signed.notice, signed);
+                self.notices.insert(signed.notice.clone(), signed);
+            }
+            DuplicatesLearned(notices) => {
+                let signed = notices.into_iter().map(|notice| SignedNotice { notice, signature: Vec::new() });
+                self.notices.extend(signed.map(|signed| (signed.notice.clone(), signed)));
+                self.reindex_copies();
             }
             BoardsHidden(boards) => {
                 self.hidden = self.hidden.union(&boards);

@@ -256,6 +256,11 @@ impl State {
         self.own_dependencies.is_some()
     }
 
+    /// Whether this device evicts no visible entry: it is an archive, or knows of none.
+    pub fn keeps_whole_log(&self) -> bool {
+        self.is_archive || self.archived.is_empty()
+    }
+
     /// Every dot that this device has heard of.
     pub fn collect_known_dots(&self) -> DotSet {
         self.archived.union(&self.visible).union(&self.whole).union(&self.known_dots)

@@ -77,7 +77,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
         let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
         for record in records {
             match record {
-                RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice, signed)),
+                RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice.clone(), signed)),
                 RecoveryRecord::Name { board, name, is_new } => {
                     names.insert(board, name.into());
                     new_boards.extend(is_new.then_some(board));

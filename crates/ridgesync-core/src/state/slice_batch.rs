@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crate::board_set::BoardFilter;
+use crate::duplicates::Exclusion;
 use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
@@ -27,25 +28,31 @@ struct Slice {
 }
 
 impl SliceBatch {
-    pub fn read(store: &dyn StoreReader, dots: &DotSet, filter: &BoardFilter) -> Result<Self, StoreError> {
+    pub fn read(
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        filter: &BoardFilter,
+        exclusion: Exclusion<'_>,
+    ) -> Result<Self, StoreError> {
         let mut batch = Self::default();
         store.scan_dots(dots, &mut |entry| {
-            batch.insert(entry, filter);
+            batch.insert(entry, filter, exclusion);
         })?;
         batch.sort();
         Ok(batch)
     }
 
-    /// Copies the slices of `entry` that pass `filter`, and returns whether there were any.
+    /// Copies the slices of `entry` that pass `filter`, as `exclusion` leaves them, and returns whether there were any.
     #[inline]
-    pub fn insert(&mut self, entry: EntryRef<'_>, filter: &BoardFilter) -> bool {
+    pub fn insert(&mut self, entry: EntryRef<'_>, filter: &BoardFilter, exclusion: Exclusion<'_>) -> bool {
         let (slice_count, dependency_start) = (self.slices.len(), self.dependencies.len());
         for (board, operations) in entry.slices().filter(|(board, _)| filter.contains(*board)) {
             if self.slices.len() == slice_count {
                 self.entries.push((entry.stamp, entry.dot));
                 self.dependencies.extend(entry.dependencies());
             }
-            self.operations.extend_from_slice(operations);
+            let operations = exclusion.filter_slice(entry, board, operations);
+            self.operations.extend_from_slice(&operations);
             self.slices.push(Slice {
                 board,
                 stamp: entry.stamp,

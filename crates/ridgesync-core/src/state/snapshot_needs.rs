@@ -11,9 +11,14 @@ impl State {
         self.needs_rebase() && !self.active.intersection(self.snapshots.get_complete_boards()).is_empty()
     }
 
+    /// The active boards that cannot be their own source in a rebase to `cut`.
+    pub fn find_boards_to_rebuild(&self, cut: &DotSet) -> BoardSet {
+        BoardSet::union_all(self.list_replacement_groups()).union(&self.find_boards_with_void_copies(cut))
+    }
+
     /// The active boards that only a snapshot can bring to `cut`, since the log cannot.
     pub fn find_boards_to_replace(&self, cut: &DotSet) -> BoardSet {
-        let rebuilt = BoardSet::union_all(self.list_replacement_groups());
+        let rebuilt = self.find_boards_to_rebuild(cut);
         let replayed = cut.difference(&self.visible).difference(&self.whole);
         let unreachable = self.coverage.find_uncovered_boards(&self.active, &replayed);
         unreachable.union(&rebuilt.difference(&self.find_rebuildable_boards(&rebuilt, cut)))
@@ -227,8 +232,12 @@ impl State {
         let boards = BoardSet::union_all(
             groups.filter(|(cut, _)| !cut.is_subset(&self.visible)).map(|(_, boards)| boards),
         );
-        let pieces = boards.iter().flat_map(|board| &self.snapshots.staged[&board]);
-        let heads = pieces.flat_map(|piece| piece.heads.last_dots());
+        let pieces = boards
+            .iter()
+            .flat_map(|board| self.snapshots.staged[&board].iter().map(move |piece| (board, piece)));
+        let heads = pieces.flat_map(|(board, piece)| {
+            piece.heads.last_dots().chain(self.list_required_copies(board, piece))
+        });
         DotSet::from_prefixes(heads.filter(|dot| !self.visible.contains(*dot)))
     }
 
@@ -284,6 +293,7 @@ impl State {
                 let snapshot = self
                     .snapshots
                     .list_complete(board)
+                    .filter(|pieces| pieces.iter().all(|piece| self.fits_void_copies(board, piece, cut)))
                     .find(|pieces| pieces.iter().all(&mut is_replayable) && !may_lack_entries(pieces));
                 replayable.extend(snapshot.map(|pieces| (board, pieces)));
             }

@@ -19,7 +19,7 @@ pub struct Origin {
     pub(crate) cut: Cut,
     /// At least the stamp of each entry in the snapshots.
     pub(crate) stamp: Stamp,
-    /// The members of `cut` that the snapshots count as empty.
+    /// The members of `cut` that the snapshots count as empty: written-off entries and void copies.
     pub(crate) write_offs: DotSet,
     /// The holder's pending dependencies, which follow every entry in the snapshots. Empty if they are not known.
     pub(crate) dependencies: DotSet,
@@ -214,7 +214,7 @@ impl State {
         Origin {
             cut: self.visible.clone(),
             stamp: self.counters.clock.latest,
-            write_offs: self.applied_write_offs.intersection(&self.visible),
+            write_offs: self.applied_write_offs.intersection(&self.visible).union(self.get_excluded_dots()),
             dependencies: self.dependencies.clone(),
         }
     }

@@ -73,7 +73,7 @@ impl State {
         let added_boards = self.active.difference(&transfer.scope);
         let mut is_applicable =
             self.coverage.find_uncovered_boards(&added_boards, &coalesced.difference(&self.whole)).is_empty()
-                && transfer.write_off_digest == self.compute_write_off_digest()
+                && transfer.write_off_digest == self.compute_exclusion_digest(&transfer.cut)
                 && self.accepts_differences()
                 && overtaken.is_subset(&self.whole)
                 && (transfer.next.is_some() || has_entries());
@@ -108,13 +108,14 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         let Some(transfer) = self.transfer.take() else { return Ok(None) };
+        let has_other_digest = transfer.write_off_digest != self.compute_exclusion_digest(&transfer.cut);
         self.apply_entries(&transfer.base.difference(&self.visible), store)?;
         for (index, (board, bytes)) in transfer.difference.iter().enumerate() {
             let Some(slots) = self.boards.get_mut(board) else { continue };
             prepared.apply(index, slots, |slots| slots.apply_difference(*board, bytes));
         }
         // Only a step of release 0.3 in a converted journal can have another digest.
-        if transfer.write_off_digest != self.compute_write_off_digest() {
+        if has_other_digest {
             self.mark_written_off(
                 &self.applied_write_offs.intersection(&transfer.cut).difference(&transfer.base),
             );

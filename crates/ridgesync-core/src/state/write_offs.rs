@@ -43,8 +43,7 @@ impl ReissuedDots {
     pub fn reissue_entry(&self, entry: EntryRef<'_>) -> Option<Entry> {
         entry.slices().next().filter(|_| entry.is_whole())?;
         let dependencies = DotSet::from_prefixes(entry.dependencies().chain([entry.dot]));
-        let request = entry.request_hash().map(|hash| hash.to_header_dot());
-        let header: Vec<Dot> = request.into_iter().chain(dependencies.last_dots()).collect();
+        let header: Vec<Dot> = entry.list_tags().chain(dependencies.last_dots()).collect();
         Some(Entry::new(self.get_dot(entry.dot), entry.stamp, Some(&header), entry.slices()))
     }
 }
@@ -83,9 +82,20 @@ impl State {
         bounds.map(hash_dot).fold(0, u32::wrapping_add)
     }
 
-    /// Whether snapshots with `origin` count the same entries of their cut as empty as this device does.
+    /// Equal on devices that have applied the same write-offs, and whose boards exclude the same void copies in `cut`.
+    pub fn compute_exclusion_digest(&self, cut: &DotSet) -> u32 {
+        let excluded = self.get_excluded_dots().iter().filter(|dot| cut.contains(*dot));
+        excluded
+            .map(|dot| compute_hash(&(dot.sequence, dot.writer.0)) as u32)
+            .fold(self.compute_write_off_digest(), u32::wrapping_add)
+    }
+
+    /// Whether snapshots with `origin` count the same entries of their cut as written off as this device does. They may also
+    /// exclude known copies of requests, which [`State::accepts_piece`] checks.
     pub fn accepts_origin(&self, origin: &Origin) -> bool {
-        origin.write_offs == self.applied_write_offs.intersection(&origin.cut)
+        let excluded = self.select_excluded(origin);
+        origin.write_offs.difference(&excluded) == self.applied_write_offs.intersection(&origin.cut)
+            && excluded.iter().all(|dot| self.get_copy_index().contains(dot))
     }
 
     /// Whether the whole `entry` is the placeholder or the reissue for a write-off that has not arrived. The boards
@@ -149,15 +159,21 @@ impl State {
         self.mark_written_off(&shown);
         self.archive_visible_entries();
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);
-        self.drop_rejected_snapshots();
+        self.reindex_copies();
     }
 
-    /// Drops the staged and retained snapshots that [`State::accepts_origin`] no longer accepts.
+    /// Drops the staged and retained snapshots that [`State::accepts_origin`] or [`State::accepts_piece`] no longer accepts.
     pub fn drop_rejected_snapshots(&mut self) {
-        let is_rejected =
-            |piece: &super::Piece| !self.accepts_origin(&self.snapshots.origins[&piece.origin_id]);
-        let staged = self.snapshots.staged.iter().filter(|(_, pieces)| pieces.iter().any(is_rejected));
-        let retained = self.snapshots.retained.iter().filter(|(_, piece)| is_rejected(piece));
+        let is_rejected = |board, piece: &super::Piece| {
+            let origin = &self.snapshots.origins[&piece.origin_id];
+            !(self.accepts_origin(origin) && self.accepts_piece(origin, board, piece))
+        };
+        let staged = self
+            .snapshots
+            .staged
+            .iter()
+            .filter(|(board, pieces)| pieces.iter().any(|piece| is_rejected(**board, piece)));
+        let retained = self.snapshots.retained.iter().filter(|(board, piece)| is_rejected(**board, piece));
         let (staged, retained) =
             (staged.map(|(board, _)| *board).collect(), retained.map(|(board, _)| *board).collect());
         self.drop_snapshots(&staged, &retained);
@@ -206,7 +222,7 @@ mod tests {
         let higher = reissued_dots.rehashed.iter().next().expect("no two of the dots have equal hashes");
         let (mut state, notice) = (State::default(), Notice::WriteOff { range: higher.into() });
         assert_eq!(state.find_reissue_collision(&dots), None);
-        state.notices.insert(notice, SignedNotice { notice, signature: Vec::new() });
+        state.notices.insert(notice.clone(), SignedNotice { notice, signature: Vec::new() });
         assert!(state.find_reissue_collision(&dots).is_some_and(|lower| lower < higher));
     }
 }

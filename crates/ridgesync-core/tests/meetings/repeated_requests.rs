@@ -1,13 +1,19 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod random_histories;
+
+use std::collections::BTreeMap;
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::{BoardUpdate, Operation};
+use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, View};
+use ridgesync_core::{
+    BoardId, BoardSet, Change, Delivery, DeviceId, Dot, MemoryStore, Notice, Replica, ReplicaConfig,
+    SignedNotice, View,
+};
 use serde_json::{Value, json};
 
 use crate::fleet::Fleet;
@@ -16,16 +22,8 @@ const TABLET: usize = 0;
 const MATE: usize = 1;
 const ARCHIVE: usize = 2;
 
-/// Like [`create_searching_fleet`], but only the tablet writes back, as beside an archive of release 0.4.
-fn create_fleet() -> (Fleet, MemoryStore) {
-    let (mut fleet, backup) = create_searching_fleet();
-    fleet.tuning.max_retry_scan_count = 0;
-    fleet.restart(ARCHIVE);
-    (fleet, backup)
-}
-
 /// A fleet with the task `t` on X, and a backup of the tablet.
-fn create_searching_fleet() -> (Fleet, MemoryStore) {
+fn create_fleet() -> (Fleet, MemoryStore) {
     let mut fleet = Fleet::new(&["XY", "XYZ", "*"]);
     fleet.commit(TABLET, build_create(&fleet, "t", "open"));
     fleet.meet_all();
@@ -49,11 +47,12 @@ fn build_delete(fleet: &Fleet, board: char, item: &str) -> Value {
     json!([{"op": "delete", "board": fleet.boards[&board], "item": item}])
 }
 
-fn commit_request(fleet: &mut Fleet, device: usize, operations: &Value, request_id: &str) {
+fn commit_request(fleet: &mut Fleet, device: usize, operations: &Value, request_id: &str) -> Dot {
     fleet.now.wall_s += 10;
     let operations: Vec<Operation> = serde_json::from_value(operations.clone()).unwrap();
-    fleet.replicas[device].commit(&operations, Some(request_id), fleet.now).unwrap();
+    let dot = fleet.replicas[device].commit(&operations, Some(request_id), fleet.now).unwrap();
     fleet.flush(device);
+    dot
 }
 
 fn restore_tablet(fleet: &mut Fleet, backup: &MemoryStore) {
@@ -82,66 +81,60 @@ fn find_outcome(fleet: &mut Fleet, item: &str) -> Option<(char, Value)> {
 
 #[test]
 fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        for (kind, status) in [("set", "done"), ("delete", "done"), ("move", "open")] {
-            let (mut fleet, backup) = create_fleet();
-            let (request, edit) = match kind {
-                "move" => (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'X')),
-                "delete" => (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "done")),
-                _ => (build_set(&fleet, "t", "started"), build_set(&fleet, "t", "done")),
-            };
-            for (device, operations) in [(TABLET, &request), (MATE, &edit)] {
-                commit_request(&mut fleet, device, operations, "request");
-                fleet.meet_all();
-            }
-            restore_from_snapshots(&mut fleet, &backup);
-            commit_request(&mut fleet, TABLET, &request, "request");
-            fleet.restart(TABLET);
-            assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))), "{kind}");
+    for (kind, status) in [("set", "done"), ("delete", "done"), ("move", "open")] {
+        let (mut fleet, backup) = create_fleet();
+        let (request, edit) = match kind {
+            "move" => (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'X')),
+            "delete" => (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "done")),
+            _ => (build_set(&fleet, "t", "started"), build_set(&fleet, "t", "done")),
+        };
+        for (device, operations) in [(TABLET, &request), (MATE, &edit)] {
+            commit_request(&mut fleet, device, operations, "request");
+            fleet.meet_all();
         }
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "request");
+        fleet.restart(TABLET);
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))), "{kind}");
     }
 }
 
 #[test]
-fn a_rebuild_without_the_latest_edit_in_its_log_writes_back_no_earlier_one() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        for (index, (device, status)) in
-            [(TABLET, "a"), (TABLET, "b"), (MATE, "a"), (TABLET, "a")].into_iter().enumerate()
-        {
-            if index == 3 {
-                restore_tablet(&mut fleet, &backup);
-            }
-            let request = build_set(&fleet, "t", status);
-            commit_request(&mut fleet, device, &request, status);
-            fleet.meet_all();
+fn a_rebuild_without_the_latest_edit_in_its_log_shows_no_earlier_one() {
+    let (mut fleet, backup) = create_fleet();
+    for (index, (device, status)) in
+        [(TABLET, "a"), (TABLET, "b"), (MATE, "a"), (TABLET, "a")].into_iter().enumerate()
+    {
+        if index == 3 {
+            restore_tablet(&mut fleet, &backup);
         }
-        let (view, device) = (fleet.replicas[TABLET].view(), DeviceId(TABLET as u32));
-        let (mut records, mut entries) = (Vec::new(), Vec::new());
-        view.encode_board_update(None, &mut |record| records.push(record.to_vec()));
-        let own = view.visible_cut().select_device(device);
-        fleet.replicas[TABLET].store().scan_dots(&own, &mut |entry| entries.push(entry.to_entry())).unwrap();
-        let mirrored =
-            View::decode_board_updates(device, &Vec::from_iter(records.iter().map(Vec::as_slice))).unwrap();
-        fleet.replicas[TABLET] =
-            Replica::open_from_view(ReplicaConfig::new(device, false, 99), MemoryStore::new(), &mirrored)
-                .unwrap();
-        fleet.replicas[TABLET].ingest(Delivery::Recovered(entries), fleet.now).unwrap();
-        fleet.flush(TABLET);
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("a"))));
+        let request = build_set(&fleet, "t", status);
+        commit_request(&mut fleet, device, &request, status);
+        fleet.meet_all();
     }
+    let (view, device) = (fleet.replicas[TABLET].view(), DeviceId(TABLET as u32));
+    let (mut records, mut entries) = (Vec::new(), Vec::new());
+    view.encode_board_update(None, &mut |record| records.push(record.to_vec()));
+    let own = view.visible_cut().select_device(device);
+    fleet.replicas[TABLET].store().scan_dots(&own, &mut |entry| entries.push(entry.to_entry())).unwrap();
+    let mirrored =
+        View::decode_board_updates(device, &Vec::from_iter(records.iter().map(Vec::as_slice))).unwrap();
+    fleet.replicas[TABLET] =
+        Replica::open_from_view(ReplicaConfig::new(device, false, 99), MemoryStore::new(), &mirrored)
+            .unwrap();
+    fleet.replicas[TABLET].ingest(Delivery::Recovered(entries), fleet.now).unwrap();
+    fleet.flush(TABLET);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("a"))));
 }
 
 #[test]
 fn a_reused_request_id_with_other_values_is_a_new_write() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        for status in ["started", "done"] {
-            restore_tablet(&mut fleet, &backup);
-            let request = build_set(&fleet, "t", status);
-            commit_request(&mut fleet, TABLET, &request, "request");
-            assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))));
-        }
+    let (mut fleet, backup) = create_fleet();
+    for status in ["started", "done"] {
+        restore_tablet(&mut fleet, &backup);
+        let request = build_set(&fleet, "t", status);
+        commit_request(&mut fleet, TABLET, &request, "request");
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))));
     }
 }
 
@@ -155,99 +148,88 @@ fn commit_history(fleet: &mut Fleet, history: &[(usize, &Value)]) {
 
 #[test]
 fn a_delete_that_is_retried_before_any_meeting_keeps_the_later_item() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
-        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-        restore_tablet(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &request, "0");
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
-    }
+    let (mut fleet, backup) = create_fleet();
+    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
 }
 
 #[test]
 fn a_retried_delete_of_a_supply_keeps_its_count_and_a_later_addition() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let request = build_delete(&fleet, 'X', "supply");
-        let edit = json!([{"op": "create", "board": fleet.boards[&'X'], "item": "supply", "counters": {"count": 7}}]);
-        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &request, "0");
-        fleet.add(MATE, "X");
-        fleet.meet_all();
-        assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(8); 3]);
-    }
+    let (mut fleet, backup) = create_fleet();
+    let request = build_delete(&fleet, 'X', "supply");
+    let edit =
+        json!([{"op": "create", "board": fleet.boards[&'X'], "item": "supply", "counters": {"count": 7}}]);
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.add(MATE, "X");
+    fleet.meet_all();
+    assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(8); 3]);
 }
 
 #[test]
 fn a_retried_rename_and_closing_keeps_the_later_name_and_reopening() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let board = fleet.boards[&'X'];
-        let update_board = |fleet: &mut Fleet, device: usize, name, closed| {
-            fleet.now.wall_s += 10;
-            let update = BoardUpdate { name: Some(name), closed: Some(closed) };
-            fleet.replicas[device].update_board(board, update, Some("update"), fleet.now).unwrap();
-            fleet.flush(device);
-        };
-        update_board(&mut fleet, TABLET, "first", true);
-        fleet.run_meeting(TABLET, MATE, true);
-        update_board(&mut fleet, MATE, "second", false);
-        // The retry lists other fingerprints than the first commit.
-        fleet.commit(MATE, build_set(&fleet, "t", "done"));
-        fleet.run_meeting(MATE, ARCHIVE, true);
-        restore_from_snapshots(&mut fleet, &backup);
-        update_board(&mut fleet, TABLET, "first", true);
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
-        for replica in &fleet.replicas {
-            assert_eq!(replica.view().get_board_info(board).name.as_deref(), Some("second"));
-            assert!(!replica.view().get_board(board).unwrap().is_closed());
-        }
+    let (mut fleet, backup) = create_fleet();
+    let board = fleet.boards[&'X'];
+    let update_board = |fleet: &mut Fleet, device: usize, name, closed| {
+        fleet.now.wall_s += 10;
+        let update = BoardUpdate { name: Some(name), closed: Some(closed) };
+        fleet.replicas[device].update_board(board, update, Some("update"), fleet.now).unwrap();
+        fleet.flush(device);
+    };
+    update_board(&mut fleet, TABLET, "first", true);
+    fleet.run_meeting(TABLET, MATE, true);
+    update_board(&mut fleet, MATE, "second", false);
+    // The retry lists other fingerprints than the first commit.
+    fleet.commit(MATE, build_set(&fleet, "t", "done"));
+    fleet.run_meeting(MATE, ARCHIVE, true);
+    restore_from_snapshots(&mut fleet, &backup);
+    update_board(&mut fleet, TABLET, "first", true);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+    for replica in &fleet.replicas {
+        assert_eq!(replica.view().get_board_info(board).name.as_deref(), Some("second"));
+        assert!(!replica.view().get_board(board).unwrap().is_closed());
     }
 }
 
 #[test]
-fn a_write_back_does_not_revive_a_task_that_was_deleted_before_the_retry() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
-        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, MATE, &request, "unseen");
-        commit_request(&mut fleet, TABLET, &request, "0");
-        assert_eq!(find_outcome(&mut fleet, "t"), None);
-    }
+fn a_void_delete_does_not_revive_a_task_that_was_deleted_before_the_retry() {
+    let (mut fleet, backup) = create_fleet();
+    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, MATE, &request, "unseen");
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), None);
 }
 
 #[test]
 fn a_retried_delete_stays_with_a_retried_create() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
-        commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &requests[0], "0");
-        commit_request(&mut fleet, TABLET, &requests[1], "1");
-        let move_request = build_move(&fleet, 'X', 'Y');
-        commit_request(&mut fleet, TABLET, &move_request, "move");
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
-    }
+    let (mut fleet, backup) = create_fleet();
+    let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
+    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &requests[0], "0");
+    commit_request(&mut fleet, TABLET, &requests[1], "1");
+    let move_request = build_move(&fleet, 'X', 'Y');
+    commit_request(&mut fleet, TABLET, &move_request, "move");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
 }
 
 #[test]
-fn a_write_back_does_not_restore_the_value_of_an_unrecorded_retry() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let requests = ["first", "second"].map(|status| build_set(&fleet, "t", status));
-        commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
-        [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
-        restore_tablet(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &requests[0], "0");
-        fleet.run_meeting(TABLET, MATE, true);
-        commit_request(&mut fleet, TABLET, &requests[1], "1");
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("second"))));
-    }
+fn retries_before_and_after_a_meeting_are_both_void() {
+    let (mut fleet, backup) = create_fleet();
+    let requests = ["first", "second"].map(|status| build_set(&fleet, "t", status));
+    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+    [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &requests[0], "0");
+    fleet.run_meeting(TABLET, MATE, true);
+    commit_request(&mut fleet, TABLET, &requests[1], "1");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("second"))));
 }
 
 const TASKS: [&str; 2] = ["a", "b"];
@@ -265,8 +247,6 @@ struct History {
     requests: Vec<Value>,
     /// A deleted task has the location `null`.
     expected: BTreeMap<Register, Value>,
-    /// The registers whose latest write is a retry.
-    retried: BTreeSet<Register>,
 }
 
 impl History {
@@ -325,7 +305,7 @@ impl History {
             return false;
         }
         self.fleet.flush(device);
-        for operation in operations.as_array().unwrap() {
+        for operation in operations.as_array().unwrap().iter().filter(|_| !is_retry) {
             let (item, kind) = (operation["item"].as_str().unwrap(), operation["op"].as_str().unwrap());
             let mut writes = operation["fields"].as_object().cloned().unwrap_or_default();
             if kind == "create" {
@@ -333,15 +313,7 @@ impl History {
             } else if kind != "set" {
                 writes.insert(LOCATION.into(), operation["to"].clone());
             }
-            for (name, value) in writes {
-                let register = (item.to_owned(), name);
-                if is_retry {
-                    self.retried.insert(register);
-                } else {
-                    self.retried.remove(&register);
-                    self.expected.insert(register, value);
-                }
-            }
+            self.expected.extend(writes.into_iter().map(|(name, value)| ((item.to_owned(), name), value)));
         }
         true
     }
@@ -354,11 +326,7 @@ impl History {
 
     /// Checks that each task is on at most one board, and that its move and its `status` are from one transaction.
     fn check_tasks(&self, device: usize) {
-        self.check_selected_tasks(device, TASKS);
-    }
-
-    fn check_selected_tasks<'a>(&self, device: usize, items: impl IntoIterator<Item = &'a str>) {
-        for item in items {
+        for item in TASKS {
             let copies = self.list_copies(device, item);
             assert!(copies.len() <= 1, "device {device} shows {copies:?}");
             for (board, fields) in copies {
@@ -370,8 +338,8 @@ impl History {
         }
     }
 
-    /// Checks the archive's items. Unless `is_exact`, a register whose latest write is a retry can have any value.
-    fn check_outcome(&self, is_exact: bool) {
+    /// Checks the archive's items.
+    fn check_outcome(&self) {
         let supply = self.list_copies(ARCHIVE, "supply").remove(0).1;
         for ((item, name), expected) in &self.expected {
             let copy = self.list_copies(ARCHIVE, item).into_iter().next();
@@ -381,9 +349,7 @@ impl History {
                 Some((board, _)) if name == LOCATION => json!(self.fleet.boards[board]),
                 Some((_, fields)) => fields[name].clone(),
             };
-            if is_exact || !self.retried.contains(&(item.clone(), name.clone())) {
-                assert_eq!(&actual, expected, "{name} of {item}");
-            }
+            assert_eq!(&actual, expected, "{name} of {item}");
             assert!(
                 name != "status" || actual == supply[item],
                 "{item} has {actual}, and the supply {supply}"
@@ -393,9 +359,10 @@ impl History {
 }
 
 /// Returns the count of the retries that have committed.
-fn run_history(seed: u64, (fleet, backup): (Fleet, MemoryStore)) -> usize {
-    let (requests, expected, retried) = Default::default();
-    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected, retried };
+fn run_history(seed: u64) -> usize {
+    let (fleet, backup) = create_fleet();
+    let (requests, expected) = Default::default();
+    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected };
     (0..4).for_each(|index| _ = history.commit_random(MATE, &index.to_string(), true));
     for step in 0..10 {
         history.fleet.meet_all();
@@ -409,7 +376,7 @@ fn run_history(seed: u64, (fleet, backup): (Fleet, MemoryStore)) -> usize {
     history.fleet.meet_all();
     restore_from_snapshots(&mut history.fleet, &backup);
     // In the other histories, a retry can also beat an edit that the tablet has not shown.
-    let (is_exact, mut retry_count) = (!seed.is_multiple_of(3), 0);
+    let (meets_before_retry, mut retry_count) = (!seed.is_multiple_of(3), 0);
     for step in 0..16 {
         match history.random.random_range(0..12) {
             0..2 => _ = history.commit_random(TABLET, &format!("late {step}"), false),
@@ -420,10 +387,7 @@ fn run_history(seed: u64, (fleet, backup): (Fleet, MemoryStore)) -> usize {
             _ => {
                 let index = history.random.random_range(0..history.requests.len());
                 let request = history.requests[index].clone();
-                // A delete and its write-back beat a concurrent move, but not the other operations of its transaction, until
-                // an archive has both (`write_back_beats_move_until_archive`). `run_unseen_history` omits this meeting.
-                if is_exact || request.as_array().unwrap().iter().any(|operation| operation["op"] == "delete")
-                {
+                if meets_before_retry {
                     history.fleet.run_meeting(TABLET, MATE, true);
                 }
                 retry_count += usize::from(history.commit(TABLET, &request, &index.to_string(), true));
@@ -443,7 +407,7 @@ fn run_history(seed: u64, (fleet, backup): (Fleet, MemoryStore)) -> usize {
     history.fleet.meet_all();
     find_outcome(&mut history.fleet, "t");
     history.check_tasks(ARCHIVE);
-    history.check_outcome(is_exact);
+    history.check_outcome();
     retry_count
 }
 
@@ -464,48 +428,44 @@ fn run_seeds(seed_count: u64, run: fn(u64) -> usize) {
 
 #[test]
 fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction() {
-    run_seeds(300, |seed| run_history(seed, create_fleet()));
-    run_seeds(300, |seed| run_history(seed, create_searching_fleet()));
+    run_seeds(300, run_history);
 }
 
 #[test]
-fn an_edit_that_directly_follows_a_retry_beats_its_write_back() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        for (lead_s, lag_s) in [(0, 0), (86_400, 0), (86_400, 60)] {
-            let (mut fleet, backup) = create_fleet();
-            let [request, edit, last_edit] =
-                ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
-            commit_history(&mut fleet, &[(TABLET, &request)]);
-            fleet.now.wall_s += lead_s;
-            commit_request(&mut fleet, MATE, &edit, "edit");
-            fleet.now.wall_s -= lead_s;
-            fleet.meet_all();
-            restore_from_snapshots(&mut fleet, &backup);
-            commit_request(&mut fleet, TABLET, &request, "0");
-            fleet.run_meeting(TABLET, MATE, true);
-            fleet.now.wall_s -= lag_s;
-            fleet.commit(MATE, last_edit);
-            fleet.now.wall_s += lag_s;
-            fleet.run_meeting(TABLET, ARCHIVE, true);
-            assert_eq!(
-                find_outcome(&mut fleet, "t"),
-                Some(('X', json!("done"))),
-                "lead_s {lead_s}, lag_s {lag_s}"
-            );
-        }
+fn an_edit_that_directly_follows_a_retry_stays() {
+    for (lead_s, lag_s) in [(0, 0), (86_400, 0), (86_400, 60)] {
+        let (mut fleet, backup) = create_fleet();
+        let [request, edit, last_edit] =
+            ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
+        commit_history(&mut fleet, &[(TABLET, &request)]);
+        fleet.now.wall_s += lead_s;
+        commit_request(&mut fleet, MATE, &edit, "edit");
+        fleet.now.wall_s -= lead_s;
+        fleet.meet_all();
+        restore_from_snapshots(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.run_meeting(TABLET, MATE, true);
+        fleet.now.wall_s -= lag_s;
+        fleet.commit(MATE, last_edit);
+        fleet.now.wall_s += lag_s;
+        fleet.run_meeting(TABLET, ARCHIVE, true);
+        assert_eq!(
+            find_outcome(&mut fleet, "t"),
+            Some(('X', json!("done"))),
+            "lead_s {lead_s}, lag_s {lag_s}"
+        );
     }
 }
 
 /// The tablet only repeats requests, and the mate's further edits reach it after that. Returns the count of the retries.
 fn run_unseen_history(seed: u64) -> usize {
-    let (mut fleet, _) = create_searching_fleet();
+    let (mut fleet, _) = create_fleet();
     let second_archive = fleet.add_device("*");
-    let (requests, expected, retried) = Default::default();
-    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected, retried };
+    let (requests, expected) = Default::default();
+    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected };
     (0..4).for_each(|index| _ = history.commit_random(MATE, &index.to_string(), true));
     history.fleet.meet_all();
     let backup = history.fleet.replicas[TABLET].store().clone();
-    // Before any meeting, a retry stays if it names another birth than its first commit.
     let is_after_meeting = seed.is_multiple_of(2);
     for step in 0..10 {
         if history.random.random() {
@@ -549,40 +509,12 @@ fn run_unseen_history(seed: u64) -> usize {
     }
     history.fleet.meet_all();
     find_outcome(&mut history.fleet, "t");
-    // No write-back deletes an item (`retried_create_leaves_second_item`).
-    let needs_delete = |operation: &Value| {
-        let location = (operation["item"].as_str().unwrap().to_owned(), LOCATION.to_owned());
-        operation["op"] == "create" || (operation["op"] != "set" && history.expected[&location].is_null())
-    };
-    // Such a retry stays, with the retries that share an item with it. All other items are checked exactly.
-    let get_item = |operation: &Value| operation["item"].as_str().unwrap().to_owned();
-    let mut kept_items = BTreeSet::new();
-    for request in repeated.iter().cycle().take(repeated.len().pow(2)) {
-        if request
-            .iter()
-            .any(|operation| needs_delete(operation) || kept_items.contains(&get_item(operation)))
-        {
-            kept_items.extend(request.iter().map(get_item));
-        }
-    }
-    for ((item, _), _) in
-        history.expected.iter().filter(|((_, name), value)| name == LOCATION && !value.is_null())
-    {
-        // A delete that stays loses a live item (`retried_replacement_resets_supply`).
-        let is_deleted = kept_items.contains(item)
-            && repeated
-                .iter()
-                .flatten()
-                .any(|operation| operation["op"] == "delete" && operation["item"] == **item);
-        assert!(is_deleted || !history.list_copies(ARCHIVE, item).is_empty(), "{item} is on no board");
-    }
-    history.check_selected_tasks(ARCHIVE, TASKS.into_iter().filter(|item| !kept_items.contains(*item)));
-    history.expected.retain(|(item, _), _| !kept_items.contains(item));
-    history.check_outcome(true);
+    history.check_tasks(ARCHIVE);
+    history.check_outcome();
     let cut = history.fleet.replicas[ARCHIVE].view().visible_cut().clone();
     history.fleet.restart(ARCHIVE);
     history.fleet.meet_all();
-    assert_eq!(*history.fleet.replicas[ARCHIVE].view().visible_cut(), cut, "the write-backs do not end");
+    assert_eq!(*history.fleet.replicas[ARCHIVE].view().visible_cut(), cut, "the repairs do not end");
     retry_count
 }
 
@@ -592,21 +524,20 @@ fn random_retries_keep_the_edits_that_their_device_has_not_shown() {
 }
 
 #[test]
-fn the_item_of_a_retried_create_is_never_deleted() {
+fn the_item_of_a_retried_create_stays_only_with_its_edits() {
     for (is_edited, is_edit_late) in [(false, false), (true, false), (true, true)] {
-        let (mut fleet, backup) = create_searching_fleet();
+        let (mut fleet, backup) = create_fleet();
         let (request, edit) = (build_create(&fleet, "new", "open"), build_delete(&fleet, 'X', "new"));
         commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
         restore_from_snapshots(&mut fleet, &backup);
         commit_request(&mut fleet, TABLET, &request, "0");
         fleet.run_meeting(TABLET, MATE, true);
         if is_edited {
-            let note =
-                json!([{"op": "set", "board": fleet.boards[&'X'], "item": "new", "fields": {"note": 1}}]);
+            let note = build_set(&fleet, "new", "edited");
             commit_request(&mut fleet, MATE, &note, "note");
         }
         fleet.run_meeting(if is_edit_late { TABLET } else { MATE }, ARCHIVE, true);
-        assert_eq!(find_outcome(&mut fleet, "new"), Some(('X', json!("open"))));
+        assert_eq!(find_outcome(&mut fleet, "new"), is_edited.then(|| ('X', json!("edited"))));
     }
 }
 
@@ -625,7 +556,7 @@ fn without_an_archive_the_author_undoes_a_retry_from_its_log() {
 #[test]
 fn a_retry_from_a_slow_clock_does_not_undo_its_first_commit() {
     for (lag_s, follows_edit) in [(100, true), (86_400, true), (86_400, false)] {
-        let (mut fleet, backup) = create_searching_fleet();
+        let (mut fleet, backup) = create_fleet();
         fleet.now.wall_s += 600;
         let [edit, request] = ["assigned", "done"].map(|status| build_set(&fleet, "t", status));
         commit_request(&mut fleet, MATE, &edit, "edit");
@@ -650,8 +581,8 @@ fn commit_future_stamp(fleet: &mut Fleet, lead_s: u64) {
 }
 
 #[test]
-fn an_own_edit_in_the_second_of_a_retry_beats_the_write_back_of_an_archive() {
-    let (mut fleet, _) = create_searching_fleet();
+fn an_own_edit_in_the_second_of_a_retry_stays() {
+    let (mut fleet, _) = create_fleet();
     let fast = fleet.add_device("X");
     fleet.meet_all();
     let backup = fleet.replicas[TABLET].store().clone();
@@ -676,7 +607,7 @@ fn an_own_edit_in_the_second_of_a_retry_beats_the_write_back_of_an_archive() {
 #[test]
 fn a_copy_behind_a_stamp_is_the_first_commit_only_for_the_edits_that_follow_it() {
     for is_retry_slow in [false, true] {
-        let (mut fleet, _) = create_searching_fleet();
+        let (mut fleet, _) = create_fleet();
         commit_future_stamp(&mut fleet, 60);
         let (backup, start_s) = (fleet.replicas[TABLET].store().clone(), fleet.now.wall_s);
         let [request, edit] = ["request", "edit"].map(|status| build_set(&fleet, "t", status));
@@ -698,9 +629,9 @@ fn a_copy_behind_a_stamp_is_the_first_commit_only_for_the_edits_that_follow_it()
 }
 
 #[test]
-fn a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive() {
+fn a_delete_in_the_second_of_a_retried_move_stays() {
     for follows_retry in [true, false] {
-        let (mut fleet, backup) = create_searching_fleet();
+        let (mut fleet, backup) = create_fleet();
         let other = fleet.add_device("XYZ");
         let (request, edit) = (build_move(&fleet, 'X', 'Y'), build_move(&fleet, 'Y', 'Z'));
         commit_history(&mut fleet, &[(TABLET, &request)]);
@@ -711,23 +642,18 @@ fn a_delete_in_the_second_of_a_retried_move_beats_the_write_back_of_an_archive()
         if follows_retry {
             fleet.run_meeting(other, TABLET, true);
         } else {
-            // The delete is the second commit of this second, so it has the stamp of the write-back.
+            // The delete is the second commit of this second, so its stamp directly follows that of the retry.
             fleet.add(other, "X");
         }
         fleet.commit(other, build_delete(&fleet, 'Y', "t"));
         (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, true));
-        if follows_retry {
-            // The delete wins without a correction.
-            fleet.tuning.max_retry_scan_count = 0;
-            fleet.restart(ARCHIVE);
-        }
         assert_eq!(find_outcome(&mut fleet, "t"), None, "the deleted task has returned");
     }
 }
 
 #[test]
-fn a_write_back_is_corrected_although_a_later_retry_on_its_item_stays() {
-    let (mut fleet, backup) = create_searching_fleet();
+fn a_late_edit_wins_after_two_restores_with_retries_on_its_item() {
+    let (mut fleet, backup) = create_fleet();
     let [request, edit, last_edit] = ["open", "started", "done"].map(|status| build_set(&fleet, "t", status));
     let build_note =
         |note| json!([{"op": "set", "board": fleet.boards[&'X'], "item": "t", "fields": {"note": note}}]);
@@ -747,7 +673,7 @@ fn a_write_back_is_corrected_although_a_later_retry_on_its_item_stays() {
 
 #[test]
 fn a_burst_of_requests_or_renames_after_a_fast_clock_takes_one_stamp_for_each() {
-    let (mut fleet, _) = create_searching_fleet();
+    let (mut fleet, _) = create_fleet();
     let board = fleet.boards[&'X'];
     let write_values = |fleet: &mut Fleet, device: usize, value: &str| {
         let operations: Vec<Operation> = serde_json::from_value(build_set(fleet, "t", value)).unwrap();
@@ -769,7 +695,7 @@ fn a_burst_of_requests_or_renames_after_a_fast_clock_takes_one_stamp_for_each() 
 
 #[test]
 fn retries_that_exchange_two_tasks_with_one_id_are_undone() {
-    let (mut fleet, _) = create_searching_fleet();
+    let (mut fleet, _) = create_fleet();
     fleet.change_replica_set(TABLET, "Z", "");
     fleet.commit(
         MATE,
@@ -792,7 +718,7 @@ fn retries_that_exchange_two_tasks_with_one_id_are_undone() {
 
 #[test]
 fn a_first_commit_behind_a_future_stamp_precedes_a_retry_with_a_lower_entry_stamp() {
-    let (mut fleet, backup) = create_searching_fleet();
+    let (mut fleet, backup) = create_fleet();
     commit_future_stamp(&mut fleet, 3_600);
     let [request, edit] = ["request", "edit"].map(|status| build_set(&fleet, "t", status));
     commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
@@ -803,15 +729,13 @@ fn a_first_commit_behind_a_future_stamp_precedes_a_retry_with_a_lower_entry_stam
 
 #[test]
 fn a_retried_delete_of_a_task_keeps_the_supply_that_has_taken_its_id() {
-    for create_fleet in [create_fleet, create_searching_fleet] {
-        let (mut fleet, backup) = create_fleet();
-        let (request, mut edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
-        edit[0]["counters"] = json!({"count": 7});
-        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
-        restore_from_snapshots(&mut fleet, &backup);
-        commit_request(&mut fleet, TABLET, &request, "0");
-        assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
-    }
+    let (mut fleet, backup) = create_fleet();
+    let (request, mut edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+    edit[0]["counters"] = json!({"count": 7});
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
 }
 
 #[test]
@@ -823,7 +747,7 @@ fn a_transfer_to_a_replaced_supply_counts_once() {
         (MATE, true, false, 3_600),
         (TABLET, true, true, 0),
     ] {
-        let (mut fleet, backup) = create_searching_fleet();
+        let (mut fleet, backup) = create_fleet();
         let build_add = |board, delta| json!({"op": "add", "board": fleet.boards[&board], "item": "supply", "counter": "count", "delta": delta});
         let transfer = json!([build_add('X', -5), build_add('Y', 5)]);
         let create =
@@ -847,5 +771,137 @@ fn a_transfer_to_a_replaced_supply_counts_once() {
             [Some(-5), Some(if is_replaced_first { 45 } else { 40 })],
             "{replacer} {is_replaced_first} {is_after_meeting} {lag_s}"
         );
+    }
+}
+
+#[test]
+fn a_deleted_item_returns_only_for_an_edit_that_follows_its_delete_and_a_retried_create() {
+    for follows_delete in [true, false] {
+        let (mut fleet, backup) = create_fleet();
+        let (request, delete) = (build_create(&fleet, "new", "open"), build_delete(&fleet, 'X', "new"));
+        commit_history(&mut fleet, &[(TABLET, &request), (MATE, &delete)]);
+        restore_tablet(&mut fleet, &backup);
+        let retry = commit_request(&mut fleet, TABLET, &request, "0");
+        fleet.copy_entry(retry, TABLET, MATE);
+        fleet.commit(if follows_delete { MATE } else { TABLET }, build_set(&fleet, "new", "done"));
+        assert_eq!(find_outcome(&mut fleet, "new"), follows_delete.then(|| ('X', json!("done"))));
+    }
+}
+
+#[test]
+fn a_move_that_follows_a_retried_move_does_not_list_the_first_commit_as_lost() {
+    let (mut fleet, backup) = create_fleet();
+    let request = build_move(&fleet, 'X', 'Y');
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.run_meeting(TABLET, ARCHIVE, true);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.run_meeting(TABLET, MATE, true);
+    fleet.commit(MATE, build_move(&fleet, 'Y', 'Z'));
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Z', json!("open"))));
+    assert_eq!(
+        fleet.replicas[ARCHIVE].view().list_keyed_conflicts(BoardId(0)..=BoardId(u64::MAX)).count(),
+        0
+    );
+}
+
+/// The tablet adds 1 on X and on Y.
+fn commit_draw(fleet: &mut Fleet) -> Dot {
+    let build_add = |name| json!({"op": "add", "board": fleet.boards[&name], "item": "supply", "counter": "count", "delta": 1});
+    let request = json!(['X', 'Y'].map(build_add));
+    commit_request(fleet, TABLET, &request, "draw")
+}
+
+fn assert_counts(fleet: &Fleet, expected: i64) {
+    for device in 0..fleet.replicas.len() {
+        assert_eq!(
+            ['X', 'Y'].map(|board| fleet.get_count(device, board)),
+            [Some(expected); 2],
+            "device {device}"
+        );
+    }
+}
+
+fn deliver(fleet: &mut Fleet, device: usize, delivery: Delivery) -> Vec<Change> {
+    apply_deliveries(&mut fleet.replicas[device], vec![delivery], fleet.now).unwrap()
+}
+
+fn read_entries(fleet: &Fleet, device: usize, dot: Dot) -> Delivery {
+    let mut entries = Vec::new();
+    fleet.replicas[device]
+        .store()
+        .scan_entries(&[dot.into()], &mut |entry| entries.push(entry.to_entry()))
+        .unwrap();
+    Delivery::Entries(entries)
+}
+
+#[test]
+fn changes_omit_a_void_copy_or_replace_only_its_boards() {
+    for is_retry_first in [false, true] {
+        let (mut fleet, backup) = create_fleet();
+        let mut copies = [(); 2].map(|()| {
+            restore_tablet(&mut fleet, &backup);
+            let dot = commit_draw(&mut fleet);
+            (dot, read_entries(&fleet, TABLET, dot))
+        });
+        let (first, retry) = (copies[0].0, copies[1].0);
+        copies.rotate_left(usize::from(is_retry_first));
+        let changes =
+            Vec::from_iter(copies.into_iter().flat_map(|(_, entries)| deliver(&mut fleet, ARCHIVE, entries)));
+        let transactions = Vec::from_iter(changes.iter().flat_map(|change| change.transactions.clone()));
+        let replaced = BoardSet::from_iter(changes.iter().flat_map(|change| change.replaced_boards.clone()));
+        assert_eq!(transactions, if is_retry_first { vec![retry, first] } else { vec![first] });
+        assert_eq!(
+            replaced,
+            ['X', 'Y'].into_iter().filter(|_| is_retry_first).map(|name| fleet.boards[&name]).collect()
+        );
+        assert_eq!(fleet.get_count(ARCHIVE, 'X'), Some(1));
+    }
+}
+
+#[test]
+fn a_draw_counts_once_after_a_gap_in_the_log_of_the_archive() {
+    for (is_retry_first, is_copy_damaged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fleet, backup) = create_fleet();
+        let unrelated = fleet.commit(MATE, build_set(&fleet, "t", "done"));
+        fleet.meet_all();
+        let mut copies = [(); 2].map(|()| {
+            restore_tablet(&mut fleet, &backup);
+            let dot = commit_draw(&mut fleet);
+            fleet.copy_entry(dot, TABLET, MATE);
+            dot
+        });
+        copies.rotate_left(usize::from(is_retry_first));
+        fleet.copy_entry(copies[0], MATE, ARCHIVE);
+        deliver(
+            &mut fleet,
+            ARCHIVE,
+            Delivery::Damaged(if is_copy_damaged { copies[0] } else { unrelated }.into()),
+        );
+        fleet.copy_entry(copies[1], MATE, ARCHIVE);
+        fleet.restart(ARCHIVE);
+        // The author takes no part.
+        (0..2).for_each(|_| _ = fleet.run_meeting(MATE, ARCHIVE, true));
+        assert_eq!([MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(1); 2]);
+        fleet.meet_all();
+        assert_counts(&fleet, 1);
+    }
+}
+
+#[test]
+fn a_draw_counts_once_if_either_copy_is_written_off_and_reissued() {
+    for (index, is_before_meeting) in [(0, false), (0, true), (1, false), (1, true)] {
+        let (mut fleet, backup) = create_fleet();
+        let first = commit_draw(&mut fleet);
+        fleet.meet_all();
+        restore_tablet(&mut fleet, &backup);
+        let range = [first, commit_draw(&mut fleet)][index].into();
+        if !is_before_meeting {
+            fleet.meet_all();
+        }
+        let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
+        deliver(&mut fleet, ARCHIVE, Delivery::Notices(vec![notice]));
+        fleet.meet_all();
+        assert_counts(&fleet, 1);
     }
 }

@@ -102,7 +102,7 @@ fn a_request_counts_once_after_any_sequence_of_restores_and_retries() {
 }
 
 #[test]
-fn a_compensation_that_is_written_twice_counts_once() {
+fn a_retry_that_two_runs_find_is_excluded_once() {
     let mut fleet = Fleet::new(&["X", "X", "X"]);
     let empty_backup = fleet.replicas[0].store().clone();
     let first = commit_request(&mut fleet, 0, "a").unwrap();

@@ -4,7 +4,6 @@
 //! [`Node::read_device_changes`](crate::Node::read_device_changes) read them from the log. An archive finds an
 //! item's entries through an index; a tablet scans what its log still holds.
 
-mod cancellation;
 mod causality;
 mod device;
 mod index;
@@ -16,6 +15,7 @@ mod moves;
 mod operations;
 mod overrides;
 mod posting;
+mod query_reader;
 mod registers;
 mod scan;
 mod segment;
@@ -23,13 +23,13 @@ mod segment;
 mod tests;
 mod types;
 
-pub(crate) use cancellation::CancellableReader;
 pub(crate) use device::read_device_changes;
 pub(crate) use index::HistoryIndex;
 pub use index::update_history_index;
 pub(crate) use item::read_item_history;
 pub(crate) use last_change::find_last_change;
 pub(crate) use moves::{RecordedMove, find_moves, find_title};
+pub(crate) use query_reader::QueryReader;
 pub use types::{
     DEFAULT_CHANGE_COUNT, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryCursor, ItemHistory,
     ItemHistoryQuery, LostOperation, MAX_CHANGE_COUNT, MAX_OTHER_OPERATION_COUNT,

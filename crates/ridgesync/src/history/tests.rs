@@ -239,7 +239,7 @@ fn a_cancelled_query_fails_at_its_next_read() {
     let fleet = RandomFleet::new(1);
     let (view, cancellation) = (fleet.replicas[0].view(), Default::default());
     let reader =
-        CancellableReader { reader: &fleet.replicas[0].store().reader(), cancellation: &cancellation };
+        QueryReader { view: &view, reader: &fleet.replicas[0].store().reader(), cancellation: &cancellation };
     let read_changes = || read_device_changes(&view, &reader, DeviceId(0), &Default::default(), 10);
     assert_eq!(read_changes().unwrap().changes.len(), TASKS.len());
     cancellation.cancel();

@@ -357,7 +357,12 @@ impl Client {
 
     /// `POST /v1/notices`
     pub fn submit_notice(&self, notice: &SignedNotice) -> Result<()> {
-        self.send_command(Method::POST, "/v1/notices", &NoticeRequest::from(notice))
+        let request = NoticeRequest::try_from(notice).map_err(|error| ClientError::Api {
+            status: 400,
+            code: error.code().to_owned(),
+            message: error.to_string(),
+        })?;
+        self.send_command(Method::POST, "/v1/notices", &request)
     }
 
     /// `POST /v1/compact`

@@ -44,17 +44,23 @@ pub(super) async fn set_clock_offset(
     Ok(Json(Empty {}))
 }
 
-impl From<&SignedNotice> for NoticeRequest {
-    fn from(signed: &SignedNotice) -> Self {
+impl TryFrom<&SignedNotice> for NoticeRequest {
+    type Error = crate::Error;
+
+    fn try_from(signed: &SignedNotice) -> crate::Result<Self> {
         let signature = hex::encode(&signed.signature);
-        match signed.notice {
+        Ok(match signed.notice {
             Notice::Revocation { device } => Self::Revocation { device, signature },
             Notice::WriteOff { range } => Self::WriteOff {
                 first: Dot::new(range.writer, range.first),
                 last: range.last_dot(),
                 signature,
             },
-        }
+            Notice::Duplicates { .. } | Notice::ProvenRetry { .. } => {
+                let message = "notice reports a repeated request: expected a revocation or a write-off";
+                return Err(crate::Error::InvalidArgument(message.to_owned()));
+            }
+        })
     }
 }
 

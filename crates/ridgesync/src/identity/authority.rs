@@ -100,7 +100,7 @@ pub fn issue_notice<T, E: From<Error>>(
     notice: Notice,
     submit: impl FnOnce(SignedNotice) -> Result<T, E>,
 ) -> Result<T, E> {
-    let result = submit(build_signed_notice(fleet_directory, notice)?)?;
+    let result = submit(build_signed_notice(fleet_directory, notice.clone())?)?;
     if let Notice::Revocation { device } = notice {
         let mut register = Register::open(fleet_directory)?;
         register.records.iter_mut().for_each(|record| record.is_revoked |= record.device == device);
@@ -123,7 +123,7 @@ fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedN
                 "write-off range {first} to {last} must have 1 to {limit} entries"
             )));
         }
-        Notice::WriteOff { .. } => {}
+        Notice::WriteOff { .. } | Notice::Duplicates { .. } | Notice::ProvenRetry { .. } => {}
     }
     let signature = authority.key().sign(&notice.to_bytes()).expect("Ed25519 signing cannot fail");
     Ok(SignedNotice { notice, signature })

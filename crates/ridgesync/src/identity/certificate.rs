@@ -70,14 +70,14 @@ impl FleetTrust {
         self.parse_device(certificate)
     }
 
-    /// Whether the authority signed `notice`.
+    /// Whether the authority signed `notice`, or it needs no signature.
     pub(crate) fn is_authentic(&self, notice: &SignedNotice) -> bool {
         let key_info = &self.anchor.subject_public_key_info;
         let key = UnparsedPublicKey::new(
             &ED25519,
             &key_info[key_info.len().saturating_sub(ED25519_PUBLIC_KEY_LEN)..],
         );
-        key.verify(&notice.notice.to_bytes(), &notice.signature).is_ok()
+        !notice.notice.is_order() || key.verify(&notice.notice.to_bytes(), &notice.signature).is_ok()
     }
 
     /// Returns the device that a verified `certificate` names.

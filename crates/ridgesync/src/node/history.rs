@@ -8,8 +8,8 @@ use ridgesync_core::{BoardId, DeviceId, Dot, View};
 
 use super::{Network, Node};
 use crate::history::{
-    self, CancellableReader, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryIndex, ItemHistory,
-    ItemHistoryQuery,
+    self, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryIndex, ItemHistory, ItemHistoryQuery,
+    QueryReader,
 };
 use crate::{Error, Result};
 
@@ -92,7 +92,11 @@ impl Node {
             }
             let result = query(
                 &published.view,
-                &CancellableReader { reader: &published.reader, cancellation: &cancellation },
+                &QueryReader {
+                    view: &published.view,
+                    reader: &published.reader,
+                    cancellation: &cancellation,
+                },
             );
             // A cancellation must not be reported as an error of the store.
             if cancellation.is_cancelled() { Ok(Err(Error::ShutDown)) } else { result.map(Ok) }

@@ -154,7 +154,8 @@ impl DiskStore {
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.read(|connection, _| {
             database::check_pages(connection)?;
-            for table in [Table::State, Table::Boards, Table::Journal, Table::Requests] {
+            for table in [Table::State, Table::Boards, Table::Journal, Table::Requests, Table::RequestEntries]
+            {
                 pairs::scan_table(connection, table as u8, |_, _| ())?;
             }
             let mut position = block::LOG_START;

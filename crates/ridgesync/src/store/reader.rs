@@ -76,7 +76,8 @@ impl DiskReader {
         self.with_connection(|connection| {
             let free_bytes = get_free_length(connection)?;
             let measure = |table: Table| pairs::measure_table(connection, table as u8);
-            let other_tables = [Table::State, Table::Journal, Table::Requests, Table::Baselines];
+            let other_tables =
+                [Table::State, Table::Journal, Table::Requests, Table::Baselines, Table::RequestEntries];
             Ok(DatabaseUsage {
                 used_bytes: get_database_length(connection)?.saturating_sub(free_bytes),
                 free_bytes,

@@ -66,7 +66,8 @@ fn every_operation_matches_its_description() {
     let cursor = device.node.view().cursor();
     let transaction = device.draw_hose(board, 11);
     let notice = Notice::Revocation { device: lost.node.info().device };
-    let notice = NoticeRequest::from(&ridgesync::sign_notice(&fleet.fleet_directory(), notice).unwrap());
+    let notice =
+        NoticeRequest::try_from(&ridgesync::sign_notice(&fleet.fleet_directory(), notice).unwrap()).unwrap();
     let ops = json!([
         {"op": "create", "board": board, "item": "task"},
         {"op": "create", "board": board, "item": "pump", "fields": {"a": 1, "b": true}, "counters": {"count": 1}},

@@ -142,7 +142,7 @@ fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request
         crew_scope: crew_scope.into(),
         required: state.find_required_dots().into(),
         dependencies: encode_heads(&state.dependencies, &from),
-        write_off_digest: state.compute_write_off_digest(),
+        write_off_digest: state.compute_exclusion_digest(&from),
         allows_dictionary: is_whole_scope
             && !hub.lock_scheduler().is_dictionary_suspect
             && state.accepts_differences(),

@@ -76,19 +76,20 @@ pub fn plan_catch_up(
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
     let is_limited = limit_target(&mut plan, &selection);
-    if is_limited {
-        // A dictionary would need the entries above the target too.
+    // A dictionary would need the entries above a limited target too.
+    let uses_boards = !is_limited && plan.has_applied_unchanged(&selection);
+    if !uses_boards {
         drop(selection);
         selection = plan.select_entries(archived, &plan.collect_known(), false)?;
     }
     let reservation = reserve_selection(&plan, &selection);
-    let mut reply = if !is_limited
+    let mut reply = if uses_boards
         && min_count.is_some_and(|count| selection.entries.len() >= count as usize)
         && let Some(started) = TransferSource::start(&plan, &mut selection, channel)?
     {
         create_reply(started, opening, ProtocolPath::TransferStarted)
     } else {
-        let (source, header) = StepSource::new(&plan, selection, uses_dictionary && !is_limited, channel)?;
+        let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, channel)?;
         opening.push(Response::Steps(header));
         CatchUpReply { opening, source: Box::new(source), cut: plan.target }
     };

@@ -164,12 +164,23 @@ impl<'a> Plan<'a> {
     /// Whether this device can derive the scope's boards at any cut between `base` and its own.
     pub fn has_boards(&self) -> bool {
         let state = self.inputs.state;
-        self.active.is_some_and(|active| active.write_off_digest == state.compute_write_off_digest())
+        self.active
+            .is_some_and(|active| active.write_off_digest == state.compute_exclusion_digest(&self.base))
             && !self.scope.is_empty()
             && state.has_exact_boards(&self.scope)
             && self.target.is_subset(&state.visible)
             && (state.is_archive || self.scope.is_subset(&state.active))
             && state.visible.difference(&self.base).is_subset(&self.covered)
+    }
+
+    /// Whether the boards have applied `selection` as it is, which a state transfer and a dictionary need.
+    pub fn has_applied_unchanged(&self, selection: &Selection) -> bool {
+        let exclusion = self.inputs.state.get_exclusion();
+        !selection
+            .entries
+            .iter()
+            .chain(&selection.unsent)
+            .any(|entry| exclusion.changes_entry(entry.as_ref()))
     }
 
     /// Reads the entries up to `target`, without those of `skipped`. The ones outside `archived` are whole.

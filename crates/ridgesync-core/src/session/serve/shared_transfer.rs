@@ -98,6 +98,7 @@ pub fn encode_transfer(
     let min_count = shared.active.and_then(|active| active.min_transfer_count).unwrap_or(u32::MAX).max(1);
     // Entries that were evicted during the planning are missing from the selection.
     if selection.entries.len() < min_count as usize
+        || !shared.has_applied_unchanged(&selection)
         || store.get_removal_count() != state.volatile.removal_count
     {
         return Ok(None);
@@ -113,7 +114,12 @@ pub fn encode_transfer(
     header.referenced_dots.clear();
     plan.repairs = shared.repairs;
     let (frames, has_more) = source.encode_slots();
-    Ok(Some(EncodedTransfer { header, frames, has_more, write_off_digest: state.compute_write_off_digest() }))
+    Ok(Some(EncodedTransfer {
+        header,
+        frames,
+        has_more,
+        write_off_digest: state.compute_exclusion_digest(&group.base),
+    }))
 }
 
 /// The response to the request of `plan` that sends `transfer`, if that fits it.

@@ -155,6 +155,9 @@ impl TransferSource {
             return Ok(None);
         }
         let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
+        if !plan.has_applied_unchanged(&selection) {
+            return Ok(None);
+        }
         let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
         let (heads, stamp) = if *start == SlotPosition::default() {
             plan.find_heads(&selection, &sets.cut)

@@ -52,7 +52,12 @@ impl State {
         let (origins, snapshots) = self.collect_source_pieces(sources);
         let installed: BoardSet = sources.iter().map(|(board, _)| *board).collect();
         self.inherit_defects(sources, &installed);
-        self.visible = self.visible.extend(added);
+        let cut = self.visible.extend(added);
+        let replaces_affected_boards = self.find_boards_with_void_copies(&cut).is_subset(&installed);
+        self.visible = cut;
+        if replaces_affected_boards {
+            self.exclude_void_copies();
+        }
         // Boards that the log alone has given would otherwise add a dependency on each of their writers. An archive's log
         // does not fit in memory.
         let mut graph = DependencyGraph::default();
@@ -128,7 +133,12 @@ impl State {
             for (index, piece) in pieces.iter().enumerate() {
                 if let btree_map::Entry::Vacant(vacant) = batches.entry(piece.origin_id) {
                     let origin = &origins[&piece.origin_id];
-                    vacant.insert(SliceBatch::read(store, &self.visible.difference(&origin.cut), &filter)?);
+                    vacant.insert(SliceBatch::read(
+                        store,
+                        &self.visible.difference(&origin.cut),
+                        &filter,
+                        self.get_exclusion(),
+                    )?);
                     self.counters.clock.observe(origin.stamp);
                 }
                 let (mut piece_slots, mut piece_heads) = (piece.slots.clone(), piece.heads.clone());

@@ -4,6 +4,7 @@
 
 mod install;
 mod needs;
+mod void_copies;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -21,7 +22,7 @@ pub enum Defect {
     /// It has ids whose births this device cannot determine. All such boards are replaced in one step, and take no state
     /// transfer until then.
     ProvisionalIds,
-    /// It shows a void copy of a request. No snapshot is taken of it.
+    /// It excludes other copies of a request than the void ones. No snapshot is taken of it.
     VoidEntry,
 }
 
@@ -31,7 +32,7 @@ impl Defect {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Replacements {
-    /// The boards with each [`Defect`]. Those of a void entry include boards that are not active.
+    /// The boards with each [`Defect`].
     boards: [BoardSet; 3],
     /// The written-off dots whose content any active board may show.
     written_off: DotSet,
@@ -40,6 +41,7 @@ pub(crate) struct Replacements {
     /// The defects that boards would inherit from the staged and the retained snapshots.
     staged: OrdMap<BoardId, Defect>,
     retained: OrdMap<BoardId, Defect>,
+    void_copies: void_copies::VoidCopies,
 }
 
 impl Replacements {
@@ -107,13 +109,7 @@ impl Replacements {
     /// Removes the marks of the `removed` ones of the `active` boards, which are replaced or left.
     pub(super) fn unmark_boards(&mut self, removed: &BoardSet, active: &BoardSet) {
         let remaining = active.difference(removed);
-        for (defect, boards) in Defect::ALL.into_iter().zip(&mut self.boards) {
-            let still_shown = boards.intersection(&remaining);
-            // While any board shows a void entry, no other board of that entry can be joined.
-            if defect != Defect::VoidEntry || still_shown.is_empty() {
-                *boards = still_shown;
-            }
-        }
+        self.boards.iter_mut().for_each(|boards| *boards = boards.intersection(&remaining));
         if remaining.is_empty() {
             self.written_off = DotSet::new();
         }
@@ -128,10 +124,7 @@ impl Replacements {
 impl State {
     /// Records that the active ones of `boards` have `defect`.
     pub fn mark_defective(&mut self, defect: Defect, boards: &BoardSet) {
-        let active = boards.intersection(&self.active);
-        if !active.is_empty() {
-            self.replacements.mark_boards(defect, if defect == Defect::VoidEntry { boards } else { &active });
-        }
+        self.replacements.mark_boards(defect, &boards.intersection(&self.active));
     }
 
     /// Records that the active boards may show the content of the written-off `dots`.

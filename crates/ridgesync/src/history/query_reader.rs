@@ -1,19 +1,20 @@
-//! Ends a query whose caller has gone, or whose node is stopping.
+//! The log as a query reads it. The query ends once its caller has gone, or its node is stopping.
 
 use ridgesync_core::store::{StoreError, StoreReader, Table};
-use ridgesync_core::{Dot, DotRange, DotSet, EntryRef};
+use ridgesync_core::{Dot, DotRange, DotSet, EntryRef, View};
 use tokio_util::sync::CancellationToken;
 
 /// The dots that a scan covers between two checks of the token.
 const CHECK_DOT_COUNT: u32 = 4096;
 
-/// A reader whose scans fail once `cancellation` is cancelled.
-pub(crate) struct CancellableReader<'a> {
+/// A reader that omits what the boards of `view` exclude, and whose scans fail once `cancellation` is cancelled.
+pub(crate) struct QueryReader<'a> {
+    pub view: &'a View,
     pub reader: &'a (dyn StoreReader + Sync),
     pub cancellation: &'a CancellationToken,
 }
 
-impl StoreReader for CancellableReader<'_> {
+impl StoreReader for QueryReader<'_> {
     fn scan_entries(
         &self,
         ranges: &[DotRange],
@@ -24,7 +25,10 @@ impl StoreReader for CancellableReader<'_> {
             if self.cancellation.is_cancelled() {
                 return Err(StoreError::Io("the query is cancelled".to_owned()));
             }
-            self.reader.scan_entries(&ranges, visit)
+            self.reader.scan_entries(&ranges, &mut |entry| match self.view.filter_entry(entry) {
+                Some(filtered) => visit(filtered.as_ref()),
+                None => visit(entry),
+            })
         })
     }
 

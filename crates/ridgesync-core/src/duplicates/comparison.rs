@@ -1,0 +1,74 @@
+//! Decides whether two entries with one request hash come from the same request. A client that was restored with its device
+//! can use a `request_id` again for other operations.
+
+use std::collections::BTreeSet;
+
+use crate::items::{Birth, BoardUpdate, Effect, SliceOperation, ValueRef, parse_slice};
+use crate::{BoardId, EntryRef, Stamp};
+
+/// A part of a request that does not depend on the state in which it is committed.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Argument<'a> {
+    Field(&'a [u8], ValueRef<'a>),
+    InitialCount(&'a [u8], i64),
+    Addition(BoardId, &'a [u8], i64),
+    Create(BoardId),
+    Move(BoardId),
+    Delete,
+}
+
+/// Whether the whole entries `left` and `right` write the same values to the same ids, and either on the same boards or to the
+/// same items. Between two commits, another item can take an id, and a task can move.
+pub(crate) fn is_same_request(left: EntryRef<'_>, right: EntryRef<'_>) -> bool {
+    let has_same_boards = left.slices().map(|(board, _)| board).eq(right.slices().map(|(board, _)| board));
+    collect_arguments(left) == collect_arguments(right)
+        && (has_same_boards
+            || Some(collect_items(left))
+                .is_some_and(|items| !items.is_empty() && items == collect_items(right)))
+}
+
+fn list_operations(entry: EntryRef<'_>) -> impl Iterator<Item = (BoardId, SliceOperation<'_>)> {
+    entry.slices().flat_map(|(board, slice)| parse_slice(slice).map(move |operation| (board, operation)))
+}
+
+fn collect_items(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Birth, BoardId)> {
+    let items = list_operations(entry);
+    items
+        .map(|(board, SliceOperation { item, birth, .. })| (item, birth, birth.board().unwrap_or(board)))
+        .collect()
+}
+
+/// The arguments of `entry`, each with its item id.
+fn collect_arguments(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Argument<'_>)> {
+    let mut arguments = BTreeSet::new();
+    for (board, operation) in list_operations(entry) {
+        let listed = list_arguments(board, &operation, operation.get_stamp(entry.stamp));
+        arguments.extend(listed.into_iter().map(|argument| (operation.item, argument)));
+    }
+    arguments
+}
+
+/// The arguments of `operation`, which is on `board` and writes `stamp`.
+fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Stamp) -> Vec<Argument<'a>> {
+    let mut arguments = Vec::new();
+    match &operation.effect {
+        Effect::Create { counters, .. } => {
+            arguments.push(Argument::Create(board));
+            arguments.extend(counters.iter().map(|count| Argument::InitialCount(count.name, count.value)));
+        }
+        Effect::MoveIn { content, .. } => {
+            arguments.push(Argument::Move(board));
+            let written = content.fields.iter().filter(|field| field.stamp == stamp);
+            arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
+        }
+        effect if effect.is_delete() => arguments.push(Argument::Delete),
+        _ => {}
+    }
+    if let Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas, .. } = &operation.effect {
+        let is_fingerprint = |name| operation.item.is_empty() && BoardUpdate::is_fingerprint_field(name);
+        let written = fields.iter().filter(|field| !is_fingerprint(field.name));
+        arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
+        arguments.extend(deltas.iter().map(|delta| Argument::Addition(board, delta.name, delta.value)));
+    }
+    arguments
+}

@@ -1,0 +1,152 @@
+//! The union of all notices about copies, and which copies are void in a cut.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::{HashMap, HashSet};
+
+use super::{ItemWrite, RequestCopy, list_correction_hashes};
+use crate::entry::RequestHash;
+use crate::items::{BoardState, ItemKey, Slot};
+use crate::{BoardId, Dot, DotSet, Notice, Stamp};
+
+/// Of the copies in a cut, the least counts. The order is total, so no set of notices makes all of them void.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    is_correction: bool,
+    is_proven_retry: bool,
+    wall_s: u64,
+    stamp: Stamp,
+    dot: Dot,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct CopyIndex {
+    /// The copies of each notice, ascending.
+    groups: Vec<Vec<Rank>>,
+    /// Two devices can describe one copy differently, if only one of them knows the births of its tasks.
+    descriptions: BTreeMap<Dot, BTreeSet<RequestCopy>>,
+    writes_by_id: HashMap<Vec<u8>, Vec<(Dot, ItemWrite)>>,
+    writes_without_id: Vec<(Dot, ItemWrite)>,
+    correction_hashes: HashSet<u64>,
+}
+
+impl CopyIndex {
+    /// `find_current_dot` returns the dot of the reissue of a written-off entry, and any other dot unchanged.
+    pub fn new<'a>(
+        notices: impl Iterator<Item = &'a Notice> + Clone,
+        find_current_dot: impl Fn(Dot) -> Dot,
+    ) -> Self {
+        let get_retry =
+            |notice: &Notice| if let Notice::ProvenRetry { dot } = notice { Some(*dot) } else { None };
+        let retries = BTreeSet::from_iter(notices.clone().filter_map(get_retry).map(&find_current_dot));
+        let mut index = Self::default();
+        for copies in notices.filter_map(Notice::get_copies) {
+            let mut ranks = Vec::new();
+            for copy @ &RequestCopy { is_correction, wall_s, stamp, .. } in copies {
+                let dot = find_current_dot(copy.dot);
+                ranks.push(Rank {
+                    is_correction,
+                    is_proven_retry: retries.contains(&dot),
+                    wall_s,
+                    stamp,
+                    dot,
+                });
+                // Boards can still exclude the written-off dot.
+                [copy.dot, dot].into_iter().for_each(|dot| index.insert_description(dot, copy));
+            }
+            index.correction_hashes.extend(list_correction_hashes(copies).map(|hash| hash.0));
+            ranks.sort();
+            index.groups.push(ranks);
+        }
+        index
+    }
+
+    fn insert_description(&mut self, dot: Dot, copy: &RequestCopy) {
+        if !self.descriptions.entry(dot).or_default().insert(copy.clone()) {
+            return;
+        }
+        for write in &copy.writes {
+            let writes = match &write.id {
+                Some(id) => self.writes_by_id.entry(id.clone()).or_default(),
+                None => &mut self.writes_without_id,
+            };
+            writes.push((dot, write.clone()));
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
+    pub fn contains(&self, dot: Dot) -> bool {
+        self.descriptions.contains_key(&dot)
+    }
+
+    pub fn may_be_correction(&self, hash: RequestHash) -> bool {
+        self.correction_hashes.contains(&hash.0)
+    }
+
+    /// The void copies among the dots for which `is_in_cut` holds.
+    pub fn find_void_dots(&self, is_in_cut: impl Fn(Dot) -> bool) -> DotSet {
+        let mut void_dots = Vec::new();
+        for ranks in &self.groups {
+            let mut present = ranks.iter().filter(|rank| is_in_cut(rank.dot));
+            if present.next().is_some_and(|least| !least.is_correction) {
+                void_dots.extend(present.map(|rank| rank.dot));
+            }
+        }
+        void_dots.into_iter().collect()
+    }
+
+    /// The copies that make `dot` void, the least first.
+    pub fn list_lower_copies(&self, dot: Dot) -> impl Iterator<Item = Dot> + use<> {
+        let lower = self
+            .groups
+            .iter()
+            .filter_map(|ranks| Some(&ranks[..ranks.iter().position(|rank| rank.dot == dot)?]));
+        let ranks = BTreeSet::from_iter(lower.flatten().copied().filter(|rank| !rank.is_correction));
+        ranks.into_iter().map(|rank| rank.dot)
+    }
+
+    /// The boards on which the copies `dots` have slices.
+    pub fn list_boards(&self, dots: &DotSet) -> impl Iterator<Item = BoardId> {
+        self.list_copies(dots).flat_map(|copy| copy.boards.iter().copied())
+    }
+
+    /// Whether `slots` of `board` can depend on the exclusion of any of `dots`.
+    pub fn affects_board(&self, dots: &DotSet, board: BoardId, slots: &BoardState) -> bool {
+        self.list_boards(dots).any(|other| other == board)
+            || self.has_written_slot(dots, (board, slots), |_, _| true)
+    }
+
+    /// Whether `predicate` holds for any of `slots` whose item one of `dots` writes, and the stamp of that write.
+    pub fn has_written_slot(
+        &self,
+        dots: &DotSet,
+        (board, slots): (BoardId, &BoardState),
+        predicate: impl Fn(&Slot, Stamp) -> bool,
+    ) -> bool {
+        self.list_copies(dots).flat_map(|copy| &copy.writes).any(|write| {
+            let is_match =
+                |slot: &Slot| write.may_name_item(board, slot.key()) && predicate(slot, write.stamp);
+            match &write.id {
+                Some(id) => slots.slots_with_id(id).any(is_match),
+                None => slots.slots().any(is_match),
+            }
+        })
+    }
+
+    /// The writes that may name the item of `key` on `board`, each with the dot of its copy.
+    pub(super) fn list_writes(
+        &self,
+        board: BoardId,
+        key: ItemKey<'_>,
+    ) -> impl Iterator<Item = &(Dot, ItemWrite)> {
+        let writes = self.writes_by_id.get(key.id).into_iter().flatten().chain(&self.writes_without_id);
+        writes.filter(move |(_, write)| write.may_name_item(board, key))
+    }
+
+    fn list_copies(&self, dots: &DotSet) -> impl Iterator<Item = &RequestCopy> {
+        dots.iter().filter_map(|dot| self.descriptions.get(&dot)).flatten()
+    }
+}

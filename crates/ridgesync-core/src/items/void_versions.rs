@@ -1,0 +1,106 @@
+//! What becomes of the operations that have followed a void entry. `duplicates` explains those.
+//!
+//! A move or a repair loses the versions that it has copied. An edit keeps its item, even if only that entry had overruled a delete.
+
+use super::repair_scope::RepairScope;
+use super::reserved_names::Target;
+use super::{
+    Address, BoardMap, Content, Effect, ItemKey, Location, LoggedOperation, Register, SliceOperation,
+    SlotData,
+};
+use crate::{BoardId, Dot, Stamp};
+
+impl SliceOperation<'_> {
+    /// Removes the versions with `void_stamps` from this operation, which is on `board` in an entry with `entry_stamp`. The values
+    /// that those had overwritten are then stranded, so an ordinary repair carries them.
+    pub(crate) fn remove_void_versions(&mut self, board: BoardId, entry_stamp: Stamp, void_stamps: &[Stamp]) {
+        // A version with the operation's own stamp is no copy.
+        let own_stamp = self.get_stamp(entry_stamp);
+        let is_void = |stamp: Stamp| stamp != own_stamp && void_stamps.contains(&stamp);
+        // The author's count can include void slices.
+        self.stated_count = None;
+        // The copy that counts has probably brought the task here instead, so this departure ends every lower arrival.
+        if let Some(facts) = self.facts.as_mut().filter(|facts| is_void(facts.ended_move)) {
+            facts.ended_move = Stamp::MAX;
+        }
+        if let Effect::Repair { locations, .. } = &mut self.effect
+            && locations.iter().any(|key| is_void(key.stamp))
+        {
+            locations.clear();
+        }
+        if let Effect::MoveOut { content, .. }
+        | Effect::MoveIn { content, .. }
+        | Effect::Repair { content, .. } = &mut self.effect
+        {
+            content.remove_void_versions(board, is_void);
+        }
+    }
+}
+
+impl Content<'_> {
+    fn remove_void_versions(&mut self, board: BoardId, is_void: impl Fn(Stamp) -> bool) {
+        let registers = Vec::from_iter(self.registers(board));
+        self.fields.clear();
+        self.absent.clear();
+        if is_void(self.created) {
+            self.created = Stamp::ZERO;
+        }
+        for mut register in registers {
+            // The minimum version of a location is just above the key that it derives from.
+            let is_location = Target::parse(register.name) == Some(Target::Location);
+            if is_void(if is_location { register.stamp.predecessor() } else { register.stamp }) {
+                let address = Address { stamp: Stamp::ZERO, ..register.address };
+                register = Register { stamp: Stamp::ZERO, address, value: None, ..register };
+            } else if register.value.is_none() && is_void(register.address.stamp) {
+                // The value has not left under a void key.
+                register.address.stamp = Stamp::ZERO;
+            }
+            self.push(register);
+        }
+    }
+}
+
+impl SlotData<'_> {
+    /// Whether any field or location key has at least `min_stamp`.
+    pub(crate) fn has_version_from(&self, min_stamp: Stamp) -> bool {
+        let fields = self.content.registers(BoardId::default()).map(|register| register.stamp);
+        fields.chain(self.locations.iter().map(|key| key.stamp)).any(|stamp| stamp >= min_stamp)
+    }
+}
+
+/// The stamp of the winning delete of the item of `key` on `board`, if a void arrival with `arrival_stamp` had beaten it.
+pub(crate) fn find_overruled_delete(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    arrival_stamp: Stamp,
+) -> Option<Stamp> {
+    let winner = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key).find_winner()?;
+    (winner.board.is_none() && winner.stamp <= arrival_stamp).then_some(winner.stamp)
+}
+
+/// The repair on `board` that shows the item of `key` again, if an edit there causally follows its delete with `delete_stamp`.
+/// `log` has the operations on `key`. `follows_all` says whether a dot follows each of some entries, given with their stamps.
+///
+/// Its key is just above the delete, so every write that beats the delete also beats the repair.
+pub(crate) fn build_undeletion<E>(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    delete_stamp: Stamp,
+    log: &[LoggedOperation<'_>],
+    mut follows_all: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<bool, E>,
+) -> Result<Option<Vec<u8>>, E> {
+    let deletes =
+        log.iter().filter(|logged| logged.operation.effect.is_delete() && logged.stamp == delete_stamp);
+    let deletes = Vec::from_iter(deletes.map(|logged| logged.entry));
+    let is_edit = |logged: &&LoggedOperation<'_>| {
+        logged.board == board && matches!(logged.operation.effect, Effect::Update { .. })
+    };
+    for edit in log.iter().filter(is_edit) {
+        if !deletes.is_empty() && follows_all(edit.entry.0, &deletes)? {
+            let keys = [Location::new(Some(board), delete_stamp.follow_at(0))].into_iter().collect();
+            let slot = boards.get(&board).and_then(|slots| slots.get_slot_by_key(key));
+            return Ok(slot.map(|slot| slot.parse().encode_repair_with_keys(Content::default(), keys)));
+        }
+    }
+    Ok(None)
+}

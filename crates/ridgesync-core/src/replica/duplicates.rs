@@ -1,0 +1,176 @@
+//! Finds the copies of requests in the log, and issues the notices about them. `duplicates` explains the rule.
+//!
+//! [`Table::RequestEntries`] lists the whole entries of each request hash: those of all devices if this one keeps its whole log,
+//! and otherwise its own. It also keeps the dot of an entry that the log has lost, so a gap only delays a notice.
+
+use std::collections::BTreeSet;
+
+use super::Replica;
+use crate::causality::select_outside_past;
+use crate::duplicates::{
+    RequestCopy, WRITE_BACK_HASH, add_correction, is_same_request, list_correction_hashes,
+};
+use crate::items::find_wall_s;
+use crate::serialization::serialize;
+use crate::state::Event;
+use crate::store::{Store, StoreError, Table, describe_damage};
+use crate::{Dot, DotSet, Entry, EntryRef, Notice};
+
+/// The most entries that one call reads to index them, or to find out whether one copy follows another.
+const MAX_SCANNED_COUNT: u32 = 1 << 14;
+
+/// The key under which the write-backs of all devices are listed.
+const WRITE_BACK_KEY: &[u8] = &[0];
+
+impl<S: Store> Replica<S> {
+    /// Indexes the new, stored `entries`, and issues the notices that follow from them.
+    pub(super) fn find_duplicates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        let (mut groups, mut retries, mut has_correction) = (BTreeSet::new(), BTreeSet::new(), false);
+        for entry in entries.iter().map(Entry::as_ref) {
+            let Some(hash) = entry.request_hash() else { continue };
+            has_correction |= self.state.get_copy_index().may_be_correction(hash);
+            let device = entry.dot.writer.device();
+            if hash == WRITE_BACK_HASH {
+                self.index_entry(WRITE_BACK_KEY, entry)?;
+            } else if device == self.state.device || self.state.keeps_whole_log() {
+                let key = [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat();
+                let others = self.index_entry(&key, entry)?;
+                if !others.is_empty() {
+                    groups.extend(self.compare_copies(entry, &others, &mut retries)?);
+                }
+            }
+        }
+        if has_correction {
+            groups.extend(self.state.notices.keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
+        }
+        self.record_notices(self.build_notices(groups, retries)?)
+    }
+
+    /// Indexes some of the entries that an earlier release has stored. Returns whether there were any.
+    pub(super) fn index_released_entries(&mut self) -> Result<bool, StoreError> {
+        let unindexed = &self.state.added.unindexed_requests;
+        let Some(ranges) = unindexed.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next() else {
+            return Ok(false);
+        };
+        let mut entries = Vec::new();
+        self.store.scan_entries(&ranges, &mut |entry| {
+            entries.extend(entry.request_hash().map(|_| entry.to_entry()))
+        })?;
+        self.find_duplicates(&entries)?;
+        self.record(Event::RequestsIndexed(ranges.into_iter().collect())).map(|()| true)
+    }
+
+    /// Records a peer's new `notices` of repeated requests. The log can have corrections that the peer lacked.
+    pub(super) fn learn_duplicates(&mut self, notices: Vec<Notice>) -> Result<(), StoreError> {
+        let groups = notices.iter().filter_map(Notice::get_copies).map(<[_]>::to_vec).collect();
+        let extended = self.build_notices(groups, BTreeSet::new())?;
+        self.record_notices(notices.into_iter().chain(extended).collect())
+    }
+
+    fn record_notices(&mut self, mut notices: BTreeSet<Notice>) -> Result<(), StoreError> {
+        notices.retain(|notice| !self.state.notices.contains_key(notice));
+        if notices.is_empty() {
+            Ok(())
+        } else {
+            self.record(Event::DuplicatesLearned(notices.into_iter().collect()))
+        }
+    }
+
+    /// The notices of the proven `retries`, and of each of `groups` with the corrections that the log has for it.
+    fn build_notices(
+        &self,
+        groups: BTreeSet<Vec<RequestCopy>>,
+        mut retries: BTreeSet<Dot>,
+    ) -> Result<BTreeSet<Notice>, StoreError> {
+        let mut groups = Vec::from_iter(groups);
+        for correction in self.read_corrections(&groups)? {
+            retries
+                .extend(groups.iter_mut().filter_map(|copies| add_correction(copies, correction.as_ref())));
+        }
+        let proofs = retries.into_iter().map(|dot| Notice::ProvenRetry { dot });
+        Ok(proofs
+            .chain(groups.into_iter().map(|copies| Notice::Duplicates { copies: copies.into() }))
+            .collect())
+    }
+
+    /// The whole entries that may correct a copy in `groups` or another such entry, in a causal order.
+    fn read_corrections(&self, groups: &[Vec<RequestCopy>]) -> Result<Vec<Entry>, StoreError> {
+        let mut corrections = Vec::new();
+        if groups.is_empty() {
+            return Ok(corrections);
+        }
+        let hashes = BTreeSet::from_iter(
+            groups.iter().flat_map(|copies| list_correction_hashes(copies)).map(|hash| hash.0),
+        );
+        let authors = BTreeSet::from_iter(groups.iter().flatten().map(|copy| copy.get_dot().writer.device()));
+        let authored = self.state.whole.filter_devices(|device| authors.contains(&device));
+        let write_backs = DotSet::from_iter(self.read_indexed_dots(WRITE_BACK_KEY)?);
+        self.store.scan_dots(
+            &authored.union(&write_backs.intersection(&self.state.whole)),
+            &mut |entry| {
+                corrections.extend(
+                    entry.request_hash().filter(|hash| hashes.contains(&hash.0)).map(|_| entry.to_entry()),
+                )
+            },
+        )?;
+        corrections.sort_by_key(|entry| entry.stamp);
+        Ok(corrections)
+    }
+
+    /// Lists `entry` under `key` if it is whole. Returns the other entries with that key.
+    fn index_entry(&mut self, key: &[u8], entry: EntryRef<'_>) -> Result<DotSet, StoreError> {
+        let mut dots = self.read_indexed_dots(key)?;
+        if entry.is_whole() && dots.insert(entry.dot) {
+            self.store.put_value(Table::RequestEntries, key, Some(&serialize(&dots)))?;
+        }
+        Ok(dots.into_iter().filter(|dot| *dot != entry.dot).collect())
+    }
+
+    fn read_indexed_dots(&self, key: &[u8]) -> Result<BTreeSet<Dot>, StoreError> {
+        let bytes = self.store.get_value(Table::RequestEntries, key)?;
+        bytes.map_or(Ok(BTreeSet::new()), |bytes| postcard::from_bytes(&bytes).map_err(describe_damage))
+    }
+
+    /// The copies among `entry` and the `others` with its request hash, if the log has several whole. Adds those that are
+    /// proven to be retries to `retries`.
+    fn compare_copies(
+        &self,
+        entry: EntryRef<'_>,
+        others: &DotSet,
+        retries: &mut BTreeSet<Dot>,
+    ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
+        let mut copies = Vec::new();
+        self.store.scan_dots(others, &mut |other| {
+            // The placeholder of a written-off entry has no hash.
+            if other.is_whole()
+                && other.request_hash().is_some()
+                && (!entry.is_whole() || is_same_request(entry, other))
+            {
+                copies.push(other.to_entry());
+            }
+        })?;
+        // The runs of a device do not overlap, so `entry` is from an earlier one.
+        retries
+            .extend(copies.iter().map(|copy| copy.dot).filter(|dot| self.run_writers.contains(&dot.writer)));
+        if copies.is_empty() || !entry.is_whole() {
+            return Ok(None);
+        }
+        copies.push(entry.to_entry());
+        for copy in &copies {
+            retries.extend(self.follows_later_dated_copy(copy, &copies)?.then_some(copy.dot));
+        }
+        copies.sort_by_key(|copy| copy.dot);
+        Ok(Some(copies.iter().map(|copy| RequestCopy::new(copy.as_ref())).collect()))
+    }
+
+    /// Whether the log shows that `head` causally follows one of `copies` that has a later wall time.
+    fn follows_later_dated_copy(&self, head: &Entry, copies: &[Entry]) -> Result<bool, StoreError> {
+        let is_candidate = |copy: &&Entry| {
+            copy.stamp < head.stamp && find_wall_s(Entry::as_ref(copy)) > find_wall_s(head.as_ref())
+        };
+        let candidates =
+            Vec::from_iter(copies.iter().filter(is_candidate).map(|copy| (copy.dot, copy.stamp)));
+        let outside = select_outside_past(&self.store, head.dot, &candidates, &mut MAX_SCANNED_COUNT.into())?;
+        Ok(outside.is_some_and(|outside| outside.len() < candidates.len()))
+    }
+}
