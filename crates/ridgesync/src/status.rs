@@ -15,6 +15,8 @@ pub struct NodeStatus {
     /// The device.
     #[serde(flatten)]
     pub info: DeviceInfo,
+    /// Whether a peer has refused this device as revoked. It still reads and writes, but its edits no longer spread.
+    pub is_revoked: bool,
     /// Its boards, held-back transactions, relay data and peers.
     #[serde(flatten)]
     #[schema(value_type = crate::schemas::ReplicaStatus)]

@@ -13,6 +13,9 @@ use crate::output::{Output, format_age, format_count, format_role, format_table}
 /// The most peers, joins or held-back transactions that the text lists. `--json` has all.
 const MAX_LISTED_COUNT: usize = 8;
 
+const REVOCATION_WARNING: &str =
+    "Peers refuse this device, so its edits no longer spread. Contact the fleet's operator.";
+
 #[derive(clap::Args)]
 pub struct StatusArguments {
     /// Only say how far this transaction, written on this device, has spread
@@ -41,6 +44,7 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
         };
         let sections = [
             ("Device", vec![format!("{} ({role}, device {}), {listener}", info.name, info.device.0)]),
+            ("Revoked", Vec::from_iter(status.is_revoked.then(|| REVOCATION_WARNING.to_owned()))),
             ("Your edits", describe_edits(&status)),
             ("Boards", describe_boards(&status)),
             ("Joins", describe_joins(&status, directory.as_ref())),
@@ -63,7 +67,8 @@ fn describe_edits(status: &NodeStatus) -> Vec<String> {
     let format_subject = |count| format!("{count} {}", if count == 1 { "is" } else { "are" });
     let mut lines = Vec::new();
     if local_count > 0 {
-        lines.push(format!("{} only on this device. Sync to pass edits on.", format_subject(local_count)));
+        let advice = if status.is_revoked { "" } else { " Sync to pass edits on." };
+        lines.push(format!("{} only on this device.{advice}", format_subject(local_count)));
     }
     if forwarded_count > 0 {
         lines.push(format!(

@@ -56,6 +56,8 @@ fn revoked_device_is_refused_by_a_peer_that_received_the_notice() {
     office.run(&["revoke", "lost"]);
     camp.sync_with(&office);
     lost.run_failing(&["sync", &camp.process.listen_address().to_string()]);
+    assert_contains(&lost.run(&["status"]), &["Revoked", "no longer spread"]);
+    assert_eq!(camp.run_json(&["status"])["is_revoked"], false);
     assert_eq!(office.run_json(&["devices"])["devices"][2]["is_revoked"], true);
 }
 

@@ -92,6 +92,7 @@ export async function renderStatus(status) {
 
 /** @param {Status} status */
 function describeDelivery(status) {
+  if (status.is_revoked) return { className: "failure", textContent: "Revoked: edits stay on this device" };
   if (status.disk.is_full) return { className: "failure", textContent: "Disk full" };
   const localCounts = [
     status.unshared_board_count > 0 && formatCount(status.unshared_board_count, "board"),

@@ -24,6 +24,7 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {boolean} is_archive
  * @property {number} now_s
  * @property {string[]} peer_addresses
+ * @property {boolean} is_revoked
  * @property {string | null} listen_error
  * @property {number} active_board_count
  * @property {number | null} current_as_of_s

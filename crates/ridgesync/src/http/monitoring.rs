@@ -48,6 +48,7 @@ fn format_metrics(status: &NodeStatus) -> prometheus::Result<String> {
         ("disk_bytes", disk.total_bytes, "Size of the data directory."),
         ("disk_full", u64::from(disk.is_full), "1 if the disk is too full for relay data."),
         ("checkpoint_failing", u64::from(disk.checkpoint_error.is_some()), "1 if the last checkpoint failed."),
+        ("revoked", u64::from(status.is_revoked), "1 if a peer has refused this device as revoked."),
         ("listening", u64::from(status.listen_error.is_none()), "1 if peers can connect."),
         ("open_sessions", status.sessions.len() as u64, "Sessions with peers."),
         ("commits_total", totals.commit_count, "Local transactions acknowledged."),

@@ -18,5 +18,5 @@ pub use descriptors::{MAX_UNAUTHENTICATED_CONNECTION_COUNT, raise_descriptor_lim
 pub(crate) use discovery::{Discovery, DiscoveryEvent};
 pub(crate) use listener::Listener;
 pub(crate) use metered_stream::ByteCounts;
-pub(crate) use tls::describe_error;
+pub(crate) use tls::{OWN_REVOCATION_REASON, describe_error};
 pub(crate) use topology::select_neighbors;

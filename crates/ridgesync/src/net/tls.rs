@@ -25,6 +25,9 @@ const ALGORITHMS: WebPkiSupportedAlgorithms = WebPkiSupportedAlgorithms {
     mapping: &[(SignatureScheme::ED25519, &[webpki::ring::ED25519])],
 };
 
+/// The end reason of a session whose peer has the revocation of this device.
+pub(crate) const OWN_REVOCATION_REASON: &str = "this device is revoked";
+
 /// Tells whether a device has been revoked.
 pub(crate) type RevocationCheck = Box<dyn Fn(DeviceId) -> bool + Send + Sync>;
 
@@ -87,7 +90,7 @@ pub(crate) fn describe_error(error: &std::io::Error) -> String {
         Some(Error::InvalidCertificate(_) | Error::NoCertificatesPresented) => {
             "the peer is not a device of this fleet"
         }
-        Some(Error::AlertReceived(AlertDescription::CertificateRevoked)) => "this device is revoked",
+        Some(Error::AlertReceived(AlertDescription::CertificateRevoked)) => OWN_REVOCATION_REASON,
         Some(Error::AlertReceived(AlertDescription::UnknownCA)) => "the peer belongs to another fleet",
         Some(Error::AlertReceived(AlertDescription::AccessDenied)) => {
             "the peer has this device's own identity"

@@ -385,6 +385,7 @@ impl Node {
         let counts = &self.writer().counts;
         Ok(NodeStatus {
             info: self.0.info.clone(),
+            is_revoked: self.host().own_revocation.is_recorded(),
             replica,
             listen_address: self.0.listen_address,
             listen_error: self.0.listen_error.borrow().clone(),

@@ -60,6 +60,9 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
         never = pump => match never {},
     };
+    if end_reason == crate::net::OWN_REVOCATION_REASON {
+        host.own_revocation.record_refusal();
+    }
     end_interrupted_response(&host, &handle).await;
     tracing::debug!(peer, %address, end_reason, bytes = handle.get_byte_count(), "session ended");
     host.record_usage(&handle, true);

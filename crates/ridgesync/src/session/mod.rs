@@ -3,6 +3,7 @@
 mod compute_pool;
 mod driver;
 mod engine;
+mod own_revocation;
 mod parallel_codec;
 mod registry;
 mod transport;
@@ -46,6 +47,7 @@ pub(crate) struct SessionHost {
     pub trust: FleetTrust,
     pub registry: SessionRegistry,
     pub links: LinkLog,
+    pub own_revocation: own_revocation::OwnRevocation,
     /// See [`NodeConfig::is_courier`].
     is_courier: bool,
     device: ridgesync_core::DeviceId,
@@ -80,6 +82,7 @@ impl SessionHost {
             trust,
             registry: SessionRegistry::default(),
             links: LinkLog::new(&config.data_directory, config.uplink_quota_bytes),
+            own_revocation: own_revocation::OwnRevocation::load(&config.data_directory),
             device: info.device,
             device_name: info.name.clone(),
             is_courier: config.is_courier,
