@@ -252,7 +252,7 @@ fn a_deleted_task_of_an_earlier_release_keeps_its_edits_for_a_late_move() {
     network.commit(CURRENT, &[set_field(X, "t", "a", Some(2))]);
     network.commit(CURRENT, &[delete_item(X, "t")]);
     network.deliver(ARCHIVE, network.log.len() - 1);
-    assert_eq!(network.expire_slots(ARCHIVE), None);
+    network.expire_slots(ARCHIVE).expect("the deleted task has not expired");
     network.commit(LATE, &[move_task(X, "t", Y)]);
     network.deliver_until_converged();
     network.assert_task("t", Y, json!({"a": 2}));

@@ -39,17 +39,21 @@ fn run_execution(seed: u64, archive_count: usize, steps: &mut Vec<String>) -> Re
     let mut expected: [Task; 2] = [0, 1].map(|index| {
         (Some(origins[index]), list_fields(index).map(|(name, value)| (name.into(), value.into())).into())
     });
-    // Without an archive, two tasks from one transaction can stay pending.
-    let create_count = rng.random_range(1..=2).min(archive_count + 1);
+    let create_count = rng.random_range(1..=2);
     creates.chunks(create_count).for_each(|operations| _ = network.commit(0, operations));
     steps.push(format!("{create_count} per transaction on {} and {}", origins[0].0, origins[1].0));
     network.deliver_all();
-    (0..DEVICE_COUNT).for_each(|device| network.upgrade(device));
+    // With an even seed, each device upgrades before the first step.
+    let upgrade_steps = [(); DEVICE_COUNT].map(|()| rng.random_range(0..12) * (seed % 2) as i64);
     for step in 0..rng.random_range(3..12) {
+        for device in (0..DEVICE_COUNT).filter(|&device| upgrade_steps[device] == step) {
+            network.upgrade(device);
+            steps.push(format!("d{device} upgrades"));
+        }
         let (device, index) = (rng.random_range(0..DEVICE_COUNT), rng.random_range(0..2));
         let (kind, peer) = (rng.random_range(0..12), rng.random_range(0..DEVICE_COUNT));
         let (to, name) = (*BOARDS.choose(&mut rng).unwrap(), *["a", "b"].choose(&mut rng).unwrap());
-        if kind < 3 {
+        if kind < 3 && network.devices[device].is_released == network.devices[peer].is_released {
             network.devices[peer]
                 .applied
                 .clone()
@@ -82,6 +86,7 @@ fn run_execution(seed: u64, archive_count: usize, steps: &mut Vec<String>) -> Re
             steps.push(format!("d{device} task{index} on {} {text}", board.0));
         }
     }
+    (0..DEVICE_COUNT).for_each(|device| network.upgrade(device));
     if rng.random_bool(0.5) {
         steps.push("d0 receives all".into());
         (0..network.log.len()).for_each(|index| network.apply_entries(0, index));
@@ -137,7 +142,7 @@ fn an_archive_gives_each_namesake_its_own_operations() {
 }
 
 #[test]
-fn concurrent_separations_by_two_archives_agree() {
+fn the_translations_of_two_archives_agree() {
     assert_no_failures(2, 5_000);
 }
 

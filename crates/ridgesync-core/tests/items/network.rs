@@ -233,10 +233,10 @@ impl Network {
 
     /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.
     pub fn try_converge(&mut self) -> bool {
-        self.complete_upgrade();
         (0..20).any(|_| {
             let length = self.log.len();
             self.deliver_all();
+            self.complete_upgrade();
             (0..self.devices.len()).for_each(|device| self.repair(device));
             self.log.len() == length
         })
@@ -244,10 +244,10 @@ impl Network {
 
     /// Like [`Network::try_converge`], for tablets that keep meeting an archive: they repair only unreported losses.
     pub fn try_converge_through_archive(&mut self) -> bool {
-        self.complete_upgrade();
         (0..20).any(|_| {
             let length = self.log.len();
             self.deliver_all();
+            self.complete_upgrade();
             for device in 0..self.devices.len() {
                 let Device { boards, is_archive, .. } = &self.devices[device];
                 let has_loss = |(&board, state): (_, &BoardState)| {
@@ -261,15 +261,15 @@ impl Network {
         })
     }
 
-    /// Delivers everything, and replaces the provisional boards of all devices.
+    /// Replaces the provisional boards of all devices, after each has received everything.
     fn complete_upgrade(&mut self) {
         if self.devices.iter().any(|device| device.is_provisional) {
-            self.deliver_all();
             for device in 0..self.devices.len() {
                 (0..self.log.len()).for_each(|index| self.apply_entries(device, index));
                 self.assign_births(device);
                 self.replace_provisional_boards(device);
             }
+            (0..self.devices.len()).for_each(|device| self.repair_inconsistent_tasks(device));
         }
     }
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::{
-    Birth, BoardMap, BoardState, Effect, ItemKey, Operation, PendingTask, Slot, ValueRef, parse_slice,
+    Birth, BoardMap, BoardState, Effect, Operation, PendingTask, Slot, ValueRef, parse_slice,
 };
 use ridgesync_core::{BoardId, Stamp};
 
@@ -280,6 +280,7 @@ impl Execution {
             Err(error) => return assert_eq!(error.code(), "item_exists"),
         };
         let birth = parse_slice(&self.network.log[entry].slices[0].1).next().unwrap().birth;
+        let birth = if birth.is_from_earlier_release() { Birth::Unknown } else { birth };
         let parent =
             previous.as_ref().and_then(|slot| slot.parse().location()).map(|key| (key.stamp, key.board));
         let mut versions = previous.map(|slot| list_versions(&slot, board)).unwrap_or_default();
@@ -331,17 +332,16 @@ impl Execution {
         records: &[&Record],
         (is_complete, is_tablet): (bool, bool),
     ) -> Result<(), Failure> {
-        let get_slot = |(board, state): (_, _)| {
-            Some((
-                BoardId::clone(board),
-                BoardState::get_slot_by_key(state, ItemKey { id: ID.as_bytes(), birth })?,
-            ))
+        let has_birth = |(_, slot): &(BoardId, &Slot)| match birth {
+            Birth::Unknown => slot.key().birth.is_from_earlier_release(),
+            _ => slot.key().birth == birth,
         };
-        let copies: Vec<_> = (boards.iter().filter_map(get_slot))
+        let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
+        let copies: Vec<_> = (slots.filter(has_birth))
             .filter(|(board, slot)| slot.is_located() && self.workload.get_twin(*board) == twin)
             .collect();
         // A device cannot tell whether two unlinked copies without a birth are one task, so it may list one as pending.
-        let may_list_twice = birth == Birth::Unknown && !is_complete;
+        let may_list_twice = !is_complete && copies.iter().all(|(board, slot)| slot.is_provisional(*board));
         let counted = copies.iter().filter(|(_, slot)| !(may_list_twice && slot.is_pending()));
         check(counted.count() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
@@ -481,7 +481,8 @@ impl Execution {
                 boards.entry(board).or_insert(snapshot).items(board).eq(state.items(board)),
                 Failure::Nondeterministic,
             )?;
-            for slot in state.slots().map(Slot::parse).filter(|slot| slot.birth != Birth::Unknown) {
+            // The moves of release 0.3 leave their values on the source.
+            for slot in state.slots().map(Slot::parse).filter(|slot| !slot.birth.is_from_earlier_release()) {
                 check(!slot.has_departed(board) || slot.content.fields.is_empty(), Failure::DepartedValue)?;
             }
         }

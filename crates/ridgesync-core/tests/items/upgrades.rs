@@ -34,9 +34,9 @@ fn a_device_without_the_source_board_shows_one_copy_and_no_overwritten_value() {
     let mut network = create_released_network(&[&[X, Y], &[X, Z], &[Y, Z]]);
     network.commit(0, &[create_task(X, "t", &[("a", 1), (&name, 1)])]);
     network.deliver_all();
-    upgrade_all(&mut network);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(1, &[move_task(X, "t", Z)]);
+    upgrade_all(&mut network);
     (1..3).for_each(|index| network.deliver(2, index));
     assert_eq!(read_task(&network, 2, Y), json!([{"a": 1, &name: 1}, []]));
     assert_eq!(read_task(&network, 2, Z), json!({"a": 1, &name: 1}));
@@ -196,7 +196,7 @@ fn two_such_moves_from_different_boards_leave_one_task_with_every_edit() {
         let mut network = create_released_network(&[&[X, Y, Z, W, V], &[X, Y], &[X, Z, W, V]]);
         network.make_archive(0);
         for board in [Y, W] {
-            network.commit(0, &[create_task(board, "t", &[])]);
+            network.commit(0, &[create_task(board, "t", &[("a", 2)])]);
             network.commit(0, &[delete_item(board, "t")]);
         }
         network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
@@ -220,22 +220,48 @@ fn two_such_moves_from_different_boards_leave_one_task_with_every_edit() {
 }
 
 #[test]
-fn two_tasks_that_concurrent_moves_merge_are_reported_until_the_result_moves() {
+fn two_provisional_tasks_that_concurrent_moves_merge_are_reported_until_snapshots_separate_them() {
     let destination = BoardId(5);
     let mut network = create_twins([1, 2], &[Z, W, destination]);
-    network.commit(0, &[move_task(Z, "t", destination)]);
-    network.commit(1, &[move_task(W, "t", destination)]);
-    let arrival = network.log.len() - 1;
-    network.deliver_coalesced(1, 0, 0, 10);
-    network.deliver(0, arrival);
+    network.devices.push(network.devices[1].clone());
+    network.commit(1, &[move_task(Z, "t", destination)]);
+    network.commit(2, &[move_task(W, "t", destination)]);
+    network.deliver_all();
     let expected = Conflict::DuplicateId { item: "t".into(), original: "t".into() };
-    for device in &network.devices {
+    for device in &network.devices[1..] {
         assert!(device.boards[&destination].list_conflicts(destination).contains(&expected));
     }
     network.deliver_until_converged();
-    network.commit(0, &[move_task(destination, "t", W)]);
-    let mut boards = network.devices[0].boards.iter();
-    assert!(boards.all(|(&board, state)| !state.list_conflicts(board).contains(&expected)));
+    for state in network.devices.iter().map(|device| &device.boards[&destination]) {
+        assert_eq!(state.count_items(), 2);
+        assert!(!state.list_conflicts(destination).contains(&expected));
+    }
+}
+
+#[test]
+fn a_provisional_task_does_not_merge_with_the_slot_that_its_namesake_has_left() {
+    let mut network = create_released_network(&[&[X, Y, Z, W], &[X, Z, W]]);
+    for (value, board, to) in [(1, Y, W), (2, X, Z)] {
+        network.commit(0, &[create_task(board, "t", &[("a", value)])]);
+        network.commit(0, &[move_task(board, "t", to)]);
+    }
+    network.deliver_all();
+    upgrade_all(&mut network);
+    network.commit(1, &[move_task(W, "t", X)]);
+    assert_eq!([Z, X].map(|board| read_task(&network, 1, board)), [json!({"a": 2}), json!({"a": 1})]);
+    assert_eq!(network.devices[1].boards[&X].list_conflicts(X), []);
+}
+
+#[test]
+fn a_provisional_task_gets_the_operations_of_a_device_that_has_translated_it() {
+    let mut network = create_twins([1, 2], &[Z, BoardId(5)]);
+    network.commit(0, &[set_field(Z, "t", "a", Some(3))]);
+    network.deliver_all();
+    assert_eq!(read_task(&network, 1, Z), json!({"a": 3}));
+    network.commit(0, &[move_task(Z, "t", BoardId(5))]);
+    network.commit(1, &[set_field(Z, "t", "a", Some(4))]);
+    network.deliver(1, network.log.len() - 2);
+    assert_eq!([Z, BoardId(5)].map(|board| read_task(&network, 1, board)), [json!(null), json!({"a": 4})]);
 }
 
 #[test]

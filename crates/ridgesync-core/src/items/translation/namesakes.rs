@@ -5,7 +5,7 @@
 //! a *former birth*, in a move or a repair. The translation of that operation records it as a tombstone, so that an
 //! operation which arrives later can still name the task by it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use smallvec::{SmallVec, smallvec};
@@ -70,8 +70,8 @@ struct HistoryIndex<'a> {
     items: BTreeMap<ItemId, TaskHistory<'a>>,
     /// The arrivals and departures of each board, in a causal order.
     events: HashMap<BoardId, Vec<BoardEvent>>,
-    /// The items that have had each version of a field.
-    version_owners: HashMap<Version<'a>, SmallVec<[ItemId; 1]>>,
+    /// The items that have had each version of a field, each with an entry that has written it.
+    version_owners: HashMap<Version<'a>, SmallVec<[(ItemId, EntryId); 1]>>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,10 +93,15 @@ impl<'a> HistoryIndex<'a> {
             let history = self.items.entry(item).or_default();
             history.record_operation(entry, board, &operation);
             for field in list_values(entry.0, &operation) {
-                let owners = self.version_owners.entry((field.name, field.stamp, field.value)).or_default();
-                // Concurrent entries can give a task the same former birth.
-                if !owners.contains(&item) || is_identity_marker(field.name) {
-                    owners.push(item);
+                // A move can carry a value whose entry is written off.
+                if field.stamp == operation.get_stamp(entry.0)
+                    || is_identity_marker(field.name)
+                    || !history.has_version(&field)
+                {
+                    self.version_owners
+                        .entry((field.name, field.stamp, field.value))
+                        .or_default()
+                        .push((item, entry));
                     history.add_version(field, entry);
                 }
                 history.has_shared_slot |= is_identity_marker(field.name);
@@ -115,42 +120,6 @@ impl<'a> HistoryIndex<'a> {
     /// The events on `board`, latest first.
     fn list_events(&self, board: BoardId) -> impl Iterator<Item = &BoardEvent> + Clone {
         self.events.get(&board).into_iter().flatten().rev()
-    }
-
-    /// Whether `content` has the create stamp of `item`, and no value that only other items have had.
-    fn fits_content(&self, item: ItemId, content: &Content<'a>) -> bool {
-        let is_own = |field: &StampedField<'a>| {
-            let owners = self.version_owners.get(&(field.name, field.stamp, field.value));
-            owners.is_none_or(|owners| owners.contains(&item))
-        };
-        let has_create = |history: &TaskHistory<'_>| {
-            history.has_create(content.created) || history.get_created() == Stamp::ZERO
-        };
-        self.items.get(&item).is_none_or(has_create) && content.fields.iter().all(is_own)
-    }
-
-    /// Like [`HistoryIndex::fits_content`], and `content` relies on no repair that the translation drops. `carried` are the
-    /// operations of its entry.
-    fn accepts_content(
-        &self,
-        item: ItemId,
-        content: &Content<'a>,
-        carried: &[&(BoardId, SliceOperation<'a>)],
-    ) -> bool {
-        let is_delivered = |register: Register<'a>| {
-            is_identity_marker(register.name)
-                || self.items.get(&item).is_some_and(|history| history.has_address(&register))
-                || carried.iter().any(|(board, operation)| {
-                    let other = operation
-                        .effect
-                        .content()
-                        .and_then(|other| other.get_register(*board, register.name));
-                    other.is_some_and(|other| other.value.is_some() && other.stamp == register.stamp)
-                })
-        };
-        self.fits_content(item, content)
-            && [SHARED_FIELD, FINAL_DELETE_FIELD].iter().all(|name| content.get_stamp(name).is_none())
-            && content.absent.iter().all(|field| is_delivered((*field).into()))
     }
 }
 
@@ -213,17 +182,18 @@ impl<'a> Namesakes<'a, '_, '_> {
         let mut sources = Vec::from_iter(operations.iter().filter(is_departure));
         if sources.is_empty() {
             let others = operations.iter().filter(|(other, _)| *other != board);
-            sources.extend(
-                others.max_by_key(|(other, _)| self.index.fits_content(identify_task(*other), content)),
-            );
+            sources.extend(others.max_by_key(|(other, _)| self.fits_content(identify_task(*other), content)));
         }
         for logged @ (source, departure) in sources {
             let (task, is_succession) = (identify_task(*source), has_succession(operations, *source));
             let mut halves = [departure, arrival].map(|operation| self.assign_item(operation, task));
-            if is_succession || !is_departure(&logged) || !self.index.accepts_content(task, content, &[]) {
+            if is_succession || !is_departure(&logged) || !self.accepts_content(task, content, &[]) {
                 let stamp = arrival.get_stamp(self.past.head.0);
-                let history =
-                    self.index.items.get(&task).filter(|history| history.get_created() != Stamp::ZERO);
+                let history = self
+                    .index
+                    .items
+                    .get(&task)
+                    .filter(|history| history.find_created(&self.past) != Stamp::ZERO);
                 let mut own =
                     history.map_or_else(|| content.clone(), |history| history.collect_content(&self.past));
                 own.absent.clear();
@@ -262,7 +232,7 @@ impl<'a> Namesakes<'a, '_, '_> {
         let (mut repairs_by_item, mut markers) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for &logged @ (board, repair) in repairs {
             markers.extend(self.record_separation(*board, repair));
-            if let Some(item) = self.find_repaired_item(repairs, repair) {
+            if let Some(item) = self.find_repaired_item(repairs, logged) {
                 repairs_by_item.entry(item).or_default().push(logged);
             }
         }
@@ -274,9 +244,9 @@ impl<'a> Namesakes<'a, '_, '_> {
                 repair.birth == repairs[0].1.birth
                     && (item.0 != Birth::Unknown || item.1 == *board)
                     && (is_write_back
-                        || (locations.iter().all(|key| history.has_key(key))
-                            && history.has_key(&Location::new(Some(*board), Stamp::ZERO))
-                            && self.index.accepts_content(item, content, &repairs)))
+                        || (locations.iter().all(|key| history.has_key(key, &self.past))
+                            && history.has_key(&Location::new(Some(*board), Stamp::ZERO), &self.past)
+                            && self.accepts_content(item, content, &repairs)))
             };
             if repairs.iter().all(is_own) && markers.iter().all(|(_, marker)| marker.birth != item.0) {
                 translated
@@ -286,24 +256,34 @@ impl<'a> Namesakes<'a, '_, '_> {
         translated.extend(markers);
     }
 
-    /// The item that has had the winning key of `repair`, which is among `repairs`, or else the key that it writes back.
+    /// The item that has had the winning key of `repair`, which is among `repairs`, or the key that it writes back. Without
+    /// keys, it is the item that its author saw.
     fn find_repaired_item(
         &self,
         repairs: &[&(BoardId, SliceOperation<'a>)],
-        repair: &SliceOperation<'a>,
+        (board, repair): &(BoardId, SliceOperation<'a>),
     ) -> Option<ItemId> {
         let Effect::Repair { locations, .. } = &repair.effect else { return None };
-        let winner = locations.iter().max_by_key(|key| key.rank())?;
+        let Some(winner) = locations.iter().max_by_key(|key| key.rank()) else {
+            return Some(self.identify_item(*board, repair, None))
+                .filter(|item| self.index.items.contains_key(item));
+        };
         let is_write_back = find_written_key(self.past.head.0, BoardId::default(), repair).is_some();
         let is_match = |event: &&BoardEvent| match is_write_back {
             true => event.key.stamp.successor() == winner.stamp,
             false => event.key.rank() == winner.rank(),
         };
         let boards = winner.board.into_iter().chain(locations.iter().filter_map(|key| key.board));
-        let mut events = boards
+        let events = boards
             .chain(repairs.iter().map(|(board, _)| *board))
             .flat_map(|board| self.index.list_events(board));
-        events.find(is_match).map(|event| event.item)
+        let items = BTreeSet::from_iter(events.filter(is_match).map(|event| event.item));
+        // The keys of two tasks can be equal.
+        let count_keys = |item: &ItemId| {
+            let history = &self.index.items[item];
+            locations.iter().filter(|key| items.len() > 1 && history.has_key(key, &self.past)).count()
+        };
+        items.iter().copied().max_by_key(count_keys)
     }
 
     /// The operation that records the former birth which `repair` on `board` has given to a task, if it has.
@@ -384,8 +364,8 @@ impl<'a> Namesakes<'a, '_, '_> {
             (
                 self.past.contains(event.entry),
                 is_located,
-                content.is_some_and(|content| self.index.fits_content(event.item, content)),
-                is_located.then(|| history.get_created()),
+                content.is_some_and(|content| self.fits_content(event.item, content)),
+                is_located.then(|| history.find_created(&self.past)),
                 (event.key.stamp, event.item),
             )
         };
@@ -395,10 +375,55 @@ impl<'a> Namesakes<'a, '_, '_> {
     /// After the write-off of an arrival: the only task that `content` fits, or without that the only task with the id.
     fn find_only_task(&self, content: Option<&Content<'a>>) -> Option<ItemId> {
         let mut tasks = self.index.items.iter().filter(|&(&item, history)| {
-            (item.0 != Birth::Unknown && history.get_created().seconds() > 0)
-                && content.map_or(!self.may_lack_create, |content| self.index.fits_content(item, content))
+            (item.0 != Birth::Unknown && history.find_created(&self.past).seconds() > 0)
+                && content.map_or(!self.may_lack_create, |content| self.fits_content(item, content))
         });
         tasks.next().filter(|_| tasks.next().is_none()).map(|(item, _)| *item)
+    }
+
+    /// Whether `content` has the create stamp of `item`, and no value that only other items have had.
+    fn fits_content(&self, item: ItemId, content: &Content<'a>) -> bool {
+        let is_own = |field: &StampedField<'a>| {
+            let owners = self.index.version_owners.get(&(field.name, field.stamp, field.value));
+            let mut seen = owners.into_iter().flatten().filter(|(_, entry)| self.past.contains(*entry));
+            owners.into_iter().flatten().all(|(owner, _)| *owner == item)
+                || seen.clone().any(|(owner, _)| *owner == item)
+                || seen.next().is_none()
+        };
+        let Some(history) = self.index.items.get(&item) else { return content.fields.iter().all(is_own) };
+        (history.has_create(content.created) || history.find_created(&self.past) == Stamp::ZERO)
+            && content
+                .fields
+                .iter()
+                .all(|field| (!history.has_shared_slot && history.has_version(field)) || is_own(field))
+    }
+
+    /// Like [`Namesakes::fits_content`], and `content` relies on no repair that the translation drops. `carried` are the
+    /// operations of its entry.
+    fn accepts_content(
+        &self,
+        item: ItemId,
+        content: &Content<'a>,
+        carried: &[&(BoardId, SliceOperation<'a>)],
+    ) -> bool {
+        let is_delivered = |register: Register<'a>| {
+            is_identity_marker(register.name)
+                || self
+                    .index
+                    .items
+                    .get(&item)
+                    .is_some_and(|history| history.has_address(&register, &self.past))
+                || carried.iter().any(|(board, operation)| {
+                    let other = operation
+                        .effect
+                        .content()
+                        .and_then(|other| other.get_register(*board, register.name));
+                    other.is_some_and(|other| other.value.is_some() && other.stamp == register.stamp)
+                })
+        };
+        self.fits_content(item, content)
+            && [SHARED_FIELD, FINAL_DELETE_FIELD].iter().all(|name| content.get_stamp(name).is_none())
+            && content.absent.iter().all(|field| is_delivered((*field).into()))
     }
 
     fn assign_item(&self, operation: &SliceOperation<'a>, item @ (birth, _): ItemId) -> SliceOperation<'a> {

@@ -194,11 +194,17 @@ impl BoardState {
         }
         for &(slot, (birth, incarnation)) in &relabeled {
             let change = SlotData { birth, incarnation, ..slot.parse() };
-            match slots.contains_key(&change.key()) {
-                true => SlotDifference { change, base_count: u64::MAX, ..SlotDifference::default() }
-                    .write(board, &mut differences),
-                false => _ = slots.insert(change.key(), change.to_slot(board, &mut buffer)),
-            }
+            let key = change.key();
+            let merged = match slots.get(&key) {
+                Some(target) => {
+                    SlotDifference { change, base_count: u64::MAX, ..SlotDifference::default() }
+                        .write(board, &mut differences);
+                    // Each slot has counted only some of the slices, so an equal count has stated nothing.
+                    SlotData { is_due: true, ..target.parse() }.to_slot(board, &mut buffer)
+                }
+                None => change.to_slot(board, &mut buffer),
+            };
+            slots.insert(key, merged);
         }
         let mut state = Self::default();
         slots.into_values().for_each(|slot| state.push_slot(slot).expect("the slots are ascending by key"));

@@ -3,7 +3,8 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use crate::causality::Ancestry;
 use crate::items::reserved_names::is_identity_marker;
@@ -13,6 +14,9 @@ use crate::{BoardId, Dot, Stamp};
 
 /// The stamp and the dot of an entry.
 pub(super) type EntryId = (Stamp, Dot);
+
+/// The entries that have written one thing. Concurrent ones can write the same.
+type Sources = SmallVec<[EntryId; 1]>;
 
 /// The causal past of one entry at a time. After a failed read its answers are void, and [`CausalPast::finish`] says so.
 pub(super) struct CausalPast<'p, 's> {
@@ -31,6 +35,10 @@ impl<'p, 's> CausalPast<'p, 's> {
         result.map_err(|error| *failure = Some(error)).unwrap_or(false)
     }
 
+    fn contains_any(&self, sources: &Sources) -> bool {
+        sources.iter().any(|entry| self.contains(*entry))
+    }
+
     pub fn finish(self) -> Result<(), StoreError> {
         self.search.into_inner().1.map_or(Ok(()), Err)
     }
@@ -41,13 +49,13 @@ impl<'p, 's> CausalPast<'p, 's> {
 #[derive(Default)]
 pub(super) struct TaskHistory<'a> {
     /// The stamps of its creates.
-    created: Vec<Stamp>,
+    created: BTreeMap<Stamp, Sources>,
     /// Its creates, arrivals and deletes, by the rank of their location key.
-    keys: BTreeMap<(Stamp, Option<BoardId>), EntryId>,
-    /// By name, the versions of each field, each with the first entry that has it.
+    keys: BTreeMap<(Stamp, Option<BoardId>), Sources>,
+    /// By name, the versions of each field, each with an entry that has written it.
     versions: BTreeMap<&'a [u8], Vec<(StampedField<'a>, EntryId)>>,
     /// The name, the stamp and the address under which an operation has put a value on a board.
-    addresses: HashSet<(&'a [u8], Stamp, Stamp, BoardId)>,
+    addresses: HashMap<(&'a [u8], Stamp, Stamp, BoardId), Sources>,
     /// Whether its authors' slots can have applied operations that its own slots lack.
     pub has_shared_slot: bool,
 }
@@ -58,15 +66,18 @@ impl<'a> TaskHistory<'a> {
         let created = match &operation.effect {
             Effect::Create { .. } => Some(operation.get_stamp(entry.0)),
             // The create can be written off.
-            Effect::MoveIn { content, .. } => Some(content.created),
+            Effect::MoveIn { content, .. } => Some(content.created).filter(|stamp| !self.has_create(*stamp)),
             _ => None,
         };
-        self.created.extend(created.filter(|stamp| !self.created.contains(stamp)));
+        created.into_iter().for_each(|stamp| self.created.entry(stamp).or_default().push(entry));
         if let Some(key) = find_written_key(entry.0, board, operation) {
-            self.keys.entry(key.rank()).or_insert(entry);
+            let sources = self.keys.entry(key.rank()).or_default();
+            sources.push(entry);
+            sources.dedup();
         }
-        let fields = list_values(entry.0, operation);
-        self.addresses.extend(fields.map(|field| (field.name, field.stamp, field.arrival, board)));
+        for field in list_values(entry.0, operation) {
+            self.addresses.entry((field.name, field.stamp, field.arrival, board)).or_default().push(entry);
+        }
     }
 
     pub fn add_version(&mut self, field: StampedField<'a>, entry: EntryId) {
@@ -76,30 +87,48 @@ impl<'a> TaskHistory<'a> {
         versions.insert(index, (field, entry));
     }
 
+    pub fn has_version(&self, field: &StampedField<'a>) -> bool {
+        self.versions.get(field.name).is_some_and(|versions| {
+            versions
+                .binary_search_by_key(&(field.stamp, field.value), |(other, _)| (other.stamp, other.value))
+                .is_ok()
+        })
+    }
+
     pub fn has_create(&self, stamp: Stamp) -> bool {
-        self.created.contains(&stamp)
+        self.created.contains_key(&stamp)
     }
 
-    /// The stamp of its latest create.
-    pub fn get_created(&self) -> Stamp {
-        self.created.iter().copied().max().unwrap_or_default()
+    /// The stamp of its only create, or of the latest in `past`. It is 0 if a write-off has removed that.
+    pub fn find_created(&self, past: &CausalPast<'_, '_>) -> Stamp {
+        let latest =
+            self.created.iter().rfind(|(_, sources)| self.created.len() == 1 || past.contains_any(sources));
+        latest.map_or(Stamp::ZERO, |(stamp, _)| *stamp)
     }
 
-    /// Whether it has had `key`. One with the stamp 0 only links a board.
-    pub fn has_key(&self, key: &Location) -> bool {
-        self.keys.contains_key(&key.rank())
-            || (key.stamp == Stamp::ZERO && self.keys.keys().any(|(_, board)| *board == key.board))
+    /// Whether `key`, which an author with `past` has, is one of its own. One with the stamp 0 only links a board.
+    pub fn has_key(&self, key: &Location, past: &CausalPast<'_, '_>) -> bool {
+        let mut on_board = self.keys.iter().filter(|((_, board), _)| *board == key.board);
+        self.keys.get(&key.rank()).is_some_and(|sources| self.is_source(sources, past))
+            || (key.stamp == Stamp::ZERO && on_board.any(|(_, sources)| self.is_source(sources, past)))
     }
 
-    /// Whether an operation has put the value of `register` at its address.
-    pub fn has_address(&self, register: &Register<'a>) -> bool {
+    /// Whether an operation has put the value of `register`, which an author with `past` has, at its address.
+    pub fn has_address(&self, register: &Register<'a>, past: &CausalPast<'_, '_>) -> bool {
         let Register { name, stamp, address: Address { stamp: arrival, board }, .. } = *register;
-        self.addresses.contains(&(name, stamp, arrival, board))
+        self.addresses
+            .get(&(name, stamp, arrival, board))
+            .is_some_and(|sources| self.is_source(sources, past))
+    }
+
+    /// Whether an author with `past` has what `sources` wrote from one of them. Without a shared slot it has no other source.
+    fn is_source(&self, sources: &Sources, past: &CausalPast<'_, '_>) -> bool {
+        !self.has_shared_slot || past.contains_any(sources)
     }
 
     /// Whether its winning key in `past` names `board`.
     pub fn is_located(&self, board: BoardId, past: &CausalPast<'_, '_>) -> bool {
-        let winner = self.keys.iter().rfind(|(_, entry)| past.contains(**entry));
+        let winner = self.keys.iter().rfind(|(_, sources)| past.contains_any(sources));
         winner.is_some_and(|((_, other), _)| *other == Some(board))
     }
 
@@ -119,7 +148,7 @@ impl<'a> TaskHistory<'a> {
         let latest =
             lists.filter_map(|(_, versions)| versions.iter().rfind(|(_, entry)| past.contains(*entry)));
         let fields = latest.map(|(field, _)| *field).collect();
-        Content { created: self.get_created(), fields, ..Content::default() }
+        Content { created: self.find_created(past), fields, ..Content::default() }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Two tasks of release 0.3 with one id merge, and an archive separates them.
+//! Two tasks of release 0.3 with one id merge under that release, and translation separates them.
 
 use ridgesync_core::BoardId;
 use ridgesync_core::items::Operation;
@@ -17,9 +17,9 @@ fn create_merging_network() -> Network {
     network.commit(0, &[create_task(W, "t", &[("task", 1), ("a", 1)])]);
     network.commit(0, &[create_task(X, "t", &[("task", 2), ("a", 2)])]);
     network.deliver_all();
-    (0..4).for_each(|device| network.upgrade(device));
     network.commit(1, &[move_task(W, "t", Y)]);
     network.commit(2, &[move_task(X, "t", Y)]);
+    (0..4).for_each(|device| network.upgrade(device));
     network
 }
 
@@ -41,7 +41,7 @@ fn list_tasks(network: &mut Network) -> Value {
 }
 
 #[test]
-fn a_delete_or_a_succession_of_one_task_leaves_the_other() {
+fn a_delete_or_a_move_of_one_task_leaves_the_other() {
     for (operation, expected) in [
         (delete_item(W, "t"), json!([[2, Y.0, 2]])),
         (move_task(W, "t", X), json!([[1, X.0, 1], [2, Y.0, 2]])),
@@ -84,7 +84,7 @@ fn the_edits_of_the_kept_task_stay_off_the_other_after_its_delete() {
     network.deliver_until_converged();
     network.commit(0, &[set_field(Y, "t", "a", Some(7))]);
     network.commit(0, &[delete_item(Y, "t")]);
-    assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1]]));
+    assert_eq!(list_tasks(&mut network), json!([[2, Y.0, 2]]));
 }
 
 #[test]
@@ -121,7 +121,7 @@ fn create_upgraded_network(transactions: &[&[Operation]]) -> Network {
 }
 
 #[test]
-fn a_returned_task_outlives_the_succession_of_its_namesake() {
+fn a_returned_task_outlives_the_arrival_of_its_namesake() {
     let mut network = create_upgraded_network(&[
         &[create_task(W, "t", &[("task", 1), ("a", 1)])],
         &[create_task(V, "t", &[("task", 2), ("a", 2)])],
@@ -138,7 +138,7 @@ fn a_returned_task_outlives_the_succession_of_its_namesake() {
 }
 
 #[test]
-fn the_corrections_of_a_separation_stay_off_the_successor_of_the_separated_task() {
+fn a_task_that_moves_to_the_first_board_of_its_twin_keeps_its_values() {
     let mut network = create_upgraded_network(&[&[
         create_task(V, "t", &[("task", 1), ("a", 1)]),
         create_task(W, "t", &[("task", 2), ("a", 2)]),
