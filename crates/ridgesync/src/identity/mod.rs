@@ -2,6 +2,7 @@
 
 mod authority;
 mod certificate;
+mod continuation;
 mod device;
 mod register;
 

@@ -3,24 +3,23 @@
 use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::ops::Range;
-#[cfg(unix)]
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use ridgesync_core::DeviceId;
 use serde::{Deserialize, Serialize};
 
+use super::continuation::TokenDirectory;
 use crate::files::{open_private_file, replace_file};
 use crate::{Error, Result};
 
 const REGISTER_FILE_NAME: &str = "devices.json";
-/// Holds the next index, and the version of the register's file to which it applies.
+/// Holds the next index, and the token without which it does not apply.
 const NEXT_INDEX_FILE_NAME: &str = "next-index";
 
-const INDEX_COUNT: u32 = DeviceId::MAX.0 + 1;
-/// The indexes that a copy of the register leaves to the enrollments that it may lack.
-const GAP_LENGTHS: Range<u32> = 1 << 16..1 << 20;
+/// [`DeviceId::MAX`] is not assigned, since it stands for an unknown device.
+const INDEX_COUNT: u32 = DeviceId::MAX.0;
+/// The lower indexes are left to the enrollments that directly follow `init`.
+const MIN_RANDOM_INDEX: u32 = 1 << 16;
 
 /// One enrolled device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +51,7 @@ pub(super) fn has_devices(fleet_directory: &Path) -> Result<bool> {
 pub(super) struct Register {
     pub records: Vec<DeviceRecord>,
     next_index: u32,
+    tokens: Option<TokenDirectory>,
     path: PathBuf,
     _lock: File,
 }
@@ -65,6 +65,7 @@ impl Register {
         Ok(Self {
             records: Vec::new(),
             next_index: 0,
+            tokens: TokenDirectory::open(fleet_directory),
             path: fleet_directory.join(REGISTER_FILE_NAME),
             _lock: lock,
         })
@@ -89,33 +90,18 @@ impl Register {
         self.records.push(record);
     }
 
-    /// A copy of the register can be older than its original. Its indexes continue after a gap, whose random length
-    /// keeps several copies apart.
+    /// Continues the indexes if the directory is known to have the latest enrollment. Otherwise they start anew at a random
+    /// one, apart from those that it may lack.
     fn read_next_index(&self) -> Result<u32> {
         let path = self.path.with_file_name(NEXT_INDEX_FILE_NAME);
         let text = match fs::read(&path) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => String::new(),
             result => String::from_utf8_lossy(&result.map_err(Error::for_path("read", &path))?).into_owned(),
         };
-        let stored = text
-            .trim()
-            .split_once(' ')
-            .and_then(|(index, version)| Some((index.parse::<u32>().ok()?, version)));
-        let index = match stored {
-            Some((index, version)) if version == self.read_file_version()? => return Ok(index % INDEX_COUNT),
-            Some((index, _)) => index,
-            None => self.records.iter().map(|record| record.device.0).max().unwrap_or(0),
-        };
-        Ok(index.wrapping_add(rand::random_range(GAP_LENGTHS)) % INDEX_COUNT)
-    }
-
-    /// A text that no copy of the register's file has, also if the copy is written over it with its times preserved.
-    fn read_file_version(&self) -> Result<String> {
-        let metadata = fs::metadata(&self.path).map_err(Error::for_path("look up", &self.path))?;
-        #[cfg(unix)]
-        return Ok(format!("{}:{}.{:09}", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()));
-        #[cfg(not(unix))]
-        return Ok(format!("{:?}:{:?}", metadata.created().ok(), metadata.modified().ok()));
+        let stored_index = text.trim().split_once(' ').and_then(|(index, token)| {
+            self.tokens.as_ref()?.consume_token(token.parse().ok()?).then(|| index.parse::<u32>().ok())?
+        });
+        Ok(stored_index.unwrap_or_else(|| rand::random_range(MIN_RANDOM_INDEX..INDEX_COUNT)) % INDEX_COUNT)
     }
 
     pub(super) fn save(&mut self) -> Result<()> {
@@ -123,7 +109,8 @@ impl Register {
         let json = serde_json::to_vec_pretty(&self.records).expect("records have only string keys");
         replace_file(&self.path, &json).map_err(Error::for_path("write", &self.path))?;
         let index_path = self.path.with_file_name(NEXT_INDEX_FILE_NAME);
-        replace_file(&index_path, format!("{} {}\n", self.next_index, self.read_file_version()?).as_bytes())
+        let token = self.tokens.as_ref().and_then(TokenDirectory::create_token).unwrap_or(0);
+        replace_file(&index_path, format!("{} {token}\n", self.next_index).as_bytes())
             .map_err(Error::for_path("write", &index_path))
     }
 }

@@ -86,8 +86,6 @@ fn a_fleet_directory_that_is_overwritten_by_its_backup_gives_new_indexes() {
     let enroll = |name: &str| enroll_device(&fleet, &root.path().join(name), name, false).unwrap().0;
     enroll("a");
     let backup = ["devices.json", "next-index"].map(|name| (name, fs::read(fleet.join(name)).unwrap()));
-    // File times have the resolution of the kernel's timer.
-    std::thread::sleep(std::time::Duration::from_millis(20));
     assert_eq!([enroll("b"), enroll("c")], [1, 2]);
     backup.iter().for_each(|(name, content)| fs::write(fleet.join(name), content).unwrap());
     let [first, second] = [enroll("d"), enroll("e")];
