@@ -1,10 +1,11 @@
-"""Expected: what a device has shown stays shown (G5).
-Open: a full tablet shows received data whose update does not fit in its board mirror.
+"""Expected: what a device has shown stays shown (G5), and received data shows once there is space for it.
+0.5.0: a full tablet shows received data whose update does not fit in its board mirror.
 """
 
 import contextlib
 import os
 import shutil
+import time
 
 from support.api import find_active_count
 from support.case import IS_CONTROL, check_condition
@@ -12,6 +13,8 @@ from support.fleet import ApiError, Fleet
 from support.meetings import complete_join, sync_own_boards
 from support.operations import build_draw, build_large_task, build_supply
 from support.volumes import Volume
+
+TIMEOUT_S = 30
 
 fleet = Fleet()
 volume = Volume(fleet, "tablet", size_mib=64)
@@ -29,9 +32,20 @@ if not IS_CONTROL:
             tablet.commit_operations(build_large_task(board, f"photo-{index}", 50_000))
     os.truncate(filler_path, filler_path.stat().st_size - (256 << 10))
 mate.commit_operations(build_draw(board, 3))
-sync_own_boards(tablet, mate)
+tablet.sync_with(mate, relay=False)
 tablet.commit_operations(build_draw(board, 1))
+shown_count = find_active_count(tablet, board)
 tablet.kill()
 shutil.rmtree(tablet.directory + "/store")
 count = find_active_count(tablet.start(), board)
-check_condition(count == 36, f"the tablet showed the count 36, and shows {count} after its rebuild")
+check_condition(
+    count == shown_count and count in (36, 39),
+    f"the tablet showed the count {shown_count}, and shows {count} after its rebuild",
+)
+filler_path.unlink(missing_ok=True)
+deadline = time.monotonic() + TIMEOUT_S
+while tablet.get_status()["disk"]["is_full"] and time.monotonic() < deadline:
+    time.sleep(0.2)
+sync_own_boards(tablet, mate)
+count = find_active_count(tablet, board)
+check_condition(count == 36, f"with free space and after a meeting the count is {count}, expected 36")

@@ -79,6 +79,15 @@ pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
     Ok(())
 }
 
+/// Repeats an append that has failed. If it fails again, the last commits have only one copy, and so are not acknowledged.
+pub(crate) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+    let has_failed = || !store.is_in_memory() && store.borrow_mirror().has_failed_append();
+    match has_failed() && (complete_mirror(store, view).is_err() || has_failed()) {
+        true => Err(StoreError::OutcomeUnknown("cannot write the second copy to the mirror".into())),
+        false => Ok(()),
+    }
+}
+
 /// Drops the older records of a long mirror, once an archive has all of this device's entries. `archived` has those
 /// that peers have reported as archived, which a full disk can keep out of `view`.
 pub(crate) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> Result<(), StoreError> {

@@ -13,14 +13,14 @@ use ridgesync_core::{
     BoardSet, Delivery, Entry, EntryRef, RecoveryState, Replica, ReplicaConfig, Time, View,
 };
 
-use crate::board_mirror::{self, read_board_mirror};
+use crate::board_mirror::{self, read_board_mirror, read_mirrored_entries};
 use crate::clock::Clock;
 use crate::files::{create_private_directory, remove_temporary_file, sync_parent_directory};
 use crate::loss_marker::{read_omitted_boards, set_loss_marker};
 use crate::mirroring::MirrorContents;
 use crate::store::{
-    DamagedStore, DirectoryLock, MIRROR_FILE_NAME, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror,
-    is_space_error, read_mirror, read_mirror_for_recovery,
+    DamagedStore, DirectoryLock, MIRROR_FILE_NAME, MirrorRecord, STORE_DIRECTORY_NAME, UnreadMirrors,
+    append_to_mirror, is_space_error, read_mirror, read_mirror_for_recovery,
 };
 use crate::{DiskStore, Error, Result, read_device_info};
 
@@ -67,19 +67,46 @@ pub(crate) fn open_or_recover(
     for name in [MIRROR_FILE_NAME, board_mirror::FILE_NAME] {
         remove_temporary_file(&lock.path.join(name));
     }
+    let mut unread = UnreadMirrors::list(&lock.path);
+    if let Err(error) = unread.merge_readable() {
+        tracing::warn!(%error, "cannot merge an earlier mirror; each start tries again");
+    }
+    let mut result = open_or_rebuild(lock, config, &unread, now);
+    if let Err(error) = &result
+        && unread.add_unreadable_mirror()
+    {
+        tracing::error!(%error, "continuing without the unreadable mirror; each start tries to read it again");
+        result = open_or_rebuild(lock, config, &unread, now).map(|(replica, _)| (replica, true));
+    }
+    if result.is_ok()
+        && let Err(error) = unread.remove_merged()
+    {
+        tracing::warn!(%error, "cannot remove an earlier mirror");
+    }
+    result
+}
+
+fn open_or_rebuild(
+    lock: &DirectoryLock,
+    config: &ReplicaConfig,
+    unread: &UnreadMirrors,
+    now: Time,
+) -> Result<(Replica<DiskStore>, bool)> {
     let salvage_path = lock.path.join(SALVAGE_DIRECTORY_NAME);
     let cause = if salvage_path.try_exists().map_err(Error::for_path("look up", &salvage_path))? {
         "an earlier rebuild was interrupted".to_owned()
-    } else if !DiskStore::exists(&lock.path)? && !read_mirror_for_recovery(&lock.path)?.is_empty() {
+    } else if !(DiskStore::exists(&lock.path)?
+        || unread.is_empty() && read_mirror_for_recovery(&lock.path)?.is_empty())
+    {
         "the database is missing".to_owned()
     } else {
         // A rebuild drops the trimmed entries, so one failed or wrong read does not start it.
-        let result = open_intact(lock, config, now).or_else(|error| match error {
+        let result = open_intact(lock, config, unread, now).or_else(|error| match error {
             Error::Store(
                 StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_),
             ) => {
                 tracing::warn!(%error, "opening the store again");
-                open_intact(lock, config, now)
+                open_intact(lock, config, unread, now)
             }
             _ => Err(error),
         });
@@ -87,7 +114,7 @@ pub(crate) fn open_or_recover(
             Err(Error::Store(StoreError::Unreadable(_)))
                 if DiskStore::truncate_unreadable_log(&lock.path) =>
             {
-                open_intact(lock, config, now).map(|(replica, _)| (replica, true))
+                open_intact(lock, config, unread, now).map(|(replica, _)| (replica, true))
             }
             result => result,
         };
@@ -330,10 +357,11 @@ pub(crate) fn restore_own_entries(replica: &mut Replica<DiskStore>, now: Time) -
 fn open_intact(
     lock: &DirectoryLock,
     config: &ReplicaConfig,
+    unread: &UnreadMirrors,
     now: Time,
 ) -> Result<(Replica<DiskStore>, bool)> {
     let store = DiskStore::open_locked(lock.clone(), config.device)?;
-    if !store.has_lost_commits() {
+    if !store.has_lost_commits() && !unread.has_merged() {
         return Ok((Replica::open(reseed(config), store)?, false));
     }
     tracing::error!("the write-ahead log is damaged; restoring local writes from the mirror");
@@ -341,8 +369,13 @@ fn open_intact(
     let recover = || {
         let recovery = Recovery::begin(store, config, Base::Store, &Rows::new(), now)?;
         let mirrored_view = read_board_mirror(&lock.path, config.device)?;
-        if mirrored_view.is_some_and(|view| view.has_received_since(&recovery.replica.view())) {
-            return Err(StoreError::Damaged("the lost commits have received data that was shown".into()));
+        let view = recovery.replica.view();
+        let is_ahead = |mirrored: View| {
+            mirrored.has_received_since(&view)
+                || !(unread.is_empty() || mirrored.visible_cut().is_subset(view.visible_cut()))
+        };
+        if mirrored_view.is_some_and(is_ahead) {
+            return Err(StoreError::Damaged("the lost commits have shown data that the mirror lacks".into()));
         }
         recovery.finish()
     };
@@ -380,7 +413,7 @@ struct Recovery {
 }
 
 impl Recovery {
-    /// Opens a replica on `store`, and adds the `salvaged_requests` and what the mirror holds.
+    /// Opens a replica on `store`, and adds the `salvaged_requests` and what the mirrors hold.
     fn begin(
         store: DiskStore,
         config: &ReplicaConfig,
@@ -388,7 +421,8 @@ impl Recovery {
         salvaged_requests: &Rows,
         now: Time,
     ) -> Result<Self, StoreError> {
-        let bytes = read_mirror_for_recovery(&store.directory_lock().path)?;
+        let data_directory = store.directory_lock().path.clone();
+        let bytes = read_mirror_for_recovery(&data_directory)?;
         let mut mirror = MirrorContents::decode(&bytes);
         if config.is_archive {
             set_loss_marker(&store)?;
@@ -423,6 +457,7 @@ impl Recovery {
         requests.extend(borrow_rows(salvaged_requests));
         recovery.add_rows(Table::Requests, requests)?;
         recovery.add_entries(entries)?;
+        recovery.add_entries(read_mirrored_entries(&data_directory))?;
         recovery.commit_batch()?;
         Ok(recovery)
     }

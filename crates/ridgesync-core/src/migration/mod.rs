@@ -36,7 +36,7 @@ impl Default for Format5 {
 
 impl StoredFormat for Format5 {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
-        read_save_point(store, store5::STATE_KEY, |table, mut bytes| {
+        read_save_point(store, |table, mut bytes| {
             let stored = table.use_for_serde(|| take_value(&mut bytes))?;
             let added = (!bytes.is_empty()).then(|| table.use_for_serde(|| take_value(&mut bytes)));
             let added: store5::AddedState = added.transpose()?.unwrap_or_default();
@@ -125,11 +125,6 @@ fn drop_staged_snapshot(board: BoardId) -> Event {
 /// Completes `state` after the last event of format 2 or 3, since snapshots in the journal can show written-off entries.
 pub(crate) fn finish_conversion(state: &mut State) {
     state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
-}
-
-/// Stages the removal of the state of format 4 or 5. Its boards and its writer table stay valid.
-pub(crate) fn remove_released_state(store: &mut impl Store) -> Result<(), StoreError> {
-    store.put_value(Table::State, store5::STATE_KEY, None)
 }
 
 /// Stages the removal of the rows of format 2 or 3 that the first save point of the present format does not replace.

@@ -19,9 +19,7 @@ use crate::{BoardId, BoardSet, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, Sco
 
 pub(super) use super::store3::{Notice, SignedNotice, Stamp};
 
-pub(super) const STATE_KEY: &[u8] = b"state 4";
-
-/// The value of [`STATE_KEY`] in `Table::State`, after the size and the hash of the writer table.
+/// The state of a save point, after the size and the hash of the writer table.
 #[derive(Deserialize)]
 pub(super) struct State {
     pub device: DeviceId,

@@ -216,6 +216,11 @@ impl<S: Store> Replica<S> {
         self.flushed.clone()
     }
 
+    /// The state with the staged mutations, for its second copy. Nothing of it may be shown or sent.
+    pub fn create_staged_view(&self) -> View {
+        View(Arc::new(self.state.clone()))
+    }
+
     /// The store, with the staged writes.
     pub fn store(&self) -> &S {
         &self.store
@@ -229,6 +234,14 @@ impl<S: Store> Replica<S> {
 
     /// Makes the staged mutations durable, and returns the steps that users may now see.
     pub fn flush(&mut self) -> Result<Vec<Change>, StoreError> {
+        self.flush_with(|_| Ok(()))
+    }
+
+    /// Like [`Replica::flush`], and calls `prepare` just before the store commits. Its failure rolls the flush back.
+    pub fn flush_with(
+        &mut self,
+        prepare: impl FnOnce(&Self) -> Result<(), StoreError>,
+    ) -> Result<Vec<Change>, StoreError> {
         self.run_staged(|replica| {
             // A repeated request stages nothing, so its answer does not wait for the space that the conversion needs.
             if replica.unconverted_boards.is_some()
@@ -252,6 +265,7 @@ impl<S: Store> Replica<S> {
                 )?;
             }
             replica.write_journal_record()?;
+            prepare(replica)?;
             replica.store.commit()
         })?;
         self.births.record_flush();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Replica, ReplicaConfig};
-use crate::migration::{Format3, Format5, finish_conversion, remove_released_rows, remove_released_state};
+use crate::migration::{Format3, Format5, finish_conversion, remove_released_rows};
 use crate::serialization::serialize;
 use crate::state::{Event, PresentFormat, STORE_FORMAT_VERSION, SavedBoard, State, StoredFormat};
 use crate::store::{Store, StoreError, Table, describe_damage};
@@ -90,7 +90,6 @@ impl<S: Store> Replica<S> {
         for board in unsaved_boards {
             self.write_board(board)?;
         }
-        remove_released_state(&mut self.store)?;
         self.state.write_to(&mut self.store)
     }
 

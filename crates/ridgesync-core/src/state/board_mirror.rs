@@ -41,6 +41,8 @@ pub(crate) enum Record<'a> {
     Label(BoardId, Option<BoardLabel>),
     Notice(SignedNotice),
     Flags(Box<Flags>),
+    /// Like `Retained`, without the slots. They are those of the active board that this update has removed.
+    Left(BoardId, Box<Piece>),
 }
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
@@ -92,6 +94,16 @@ impl View {
     /// Whether `record` ends an update that leads to this view.
     pub fn ends_board_update(&self, record: &[u8]) -> bool {
         self.0.without_gateway_boards().encode_end() == record
+    }
+
+    /// The other devices' unarchived entries in the visible cut. A tablet may have their last copy, and its commits follow them.
+    pub fn find_mirrored_dots(&self) -> DotSet {
+        let state = &self.0;
+        if state.is_gateway() {
+            return DotSet::new();
+        }
+        let unarchived = state.visible.difference(&state.archived);
+        unarchived.filter_devices(|device| device != state.device).intersection(&state.whole)
     }
 
     /// Whether this view shows anything that `earlier` and the device's own entries do not determine.
@@ -181,7 +193,13 @@ impl State {
                 ));
                 origin_ids.push(id);
             }
-            emit(Record::Retained(board, piece.map(Box::new)));
+            let removed = earlier.boards.get(&board).filter(|_| !self.boards.contains_key(&board));
+            emit(match piece {
+                Some(piece) if removed == Some(&piece.slots) => {
+                    Record::Left(board, Box::new(Piece { slots: BoardState::default(), ..piece }))
+                }
+                piece => Record::Retained(board, piece.map(Box::new)),
+            });
         }
         for (board, name) in list_differences(&self.names, &earlier.names, PartialEq::eq) {
             emit(Record::Name(board, name));
@@ -260,6 +278,8 @@ fn list_differences<K: Ord + Clone, V: Clone>(
     differences
 }
 
+type SlotsByKey = BTreeMap<(Vec<u8>, Birth), Slot>;
+
 #[derive(Default)]
 struct Decoder {
     state: State,
@@ -267,7 +287,9 @@ struct Decoder {
     added_ranges: [Vec<DotRange>; 2],
     /// The present id for the stored id of each origin.
     origin_ids: BTreeMap<u64, u64>,
-    slots: BTreeMap<BoardId, BTreeMap<(Vec<u8>, Birth), Slot>>,
+    slots: BTreeMap<BoardId, SlotsByKey>,
+    /// The slots of the boards that the present update has removed.
+    removed_slots: BTreeMap<BoardId, SlotsByKey>,
 }
 
 impl Decoder {
@@ -277,7 +299,13 @@ impl Decoder {
         }
         let state = &mut self.state;
         match record {
+            Record::Left(board, mut piece) => {
+                let slots = self.removed_slots.remove(&board).unwrap_or_default();
+                slots.into_values().try_for_each(|slot| piece.slots.push_slot(slot)).ok()?;
+                return self.apply_record(Record::Retained(board, Some(piece)));
+            }
             Record::End(summary) => {
+                self.removed_slots.clear();
                 state.added.saved_format = summary.saved_format;
                 (state.device, state.counters) = (summary.device, summary.counters);
                 (state.dependencies, state.unforwarded) = (summary.dependencies, summary.unforwarded);
@@ -286,7 +314,7 @@ impl Decoder {
             Record::LoweredDots(dots) => state.visible = state.visible.difference(&dots).try_into().ok()?,
             Record::Heads(board, heads) => {
                 if heads.is_none() {
-                    self.slots.remove(&board);
+                    self.removed_slots.extend(self.slots.remove_entry(&board));
                 }
                 set_value(&mut state.board_heads, board, heads);
             }

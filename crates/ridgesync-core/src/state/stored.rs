@@ -47,7 +47,7 @@ impl StoredFormat for PresentFormat {
         if store.get_value(Table::State, FORMAT_KEY)?.is_none() {
             return Ok(None);
         }
-        read_save_point(store, STATE_KEY, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
+        read_save_point(store, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
     }
 
     fn decode_board(&mut self, mut bytes: &[u8]) -> Result<SavedBoard, StoreError> {
@@ -88,13 +88,12 @@ impl State {
     }
 }
 
-/// The state that `decode` makes of the value of `key`, given the writer table to which that value refers.
+/// The state that `decode` makes of the value of [`STATE_KEY`], given the writer table to which that value refers.
 pub(crate) fn read_save_point(
     store: &dyn StoreReader,
-    key: &[u8],
     decode: impl FnOnce(&WriterTable, &[u8]) -> Result<State, StoreError>,
 ) -> Result<Option<State>, StoreError> {
-    let Some(bytes) = store.get_value(Table::State, key)? else { return Ok(None) };
+    let Some(bytes) = store.get_value(Table::State, STATE_KEY)? else { return Ok(None) };
     let mut bytes = &bytes[..];
     let (extension_count, table_hash): (u32, u128) = take_value(&mut bytes)?;
     let read_extension = |index| {

@@ -137,5 +137,6 @@ impl Drop for Checkpointer {
 }
 
 fn run_checkpoint(connection: &Connection) -> DiskResult<()> {
+    super::error::clear_errno();
     Ok(connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?)
 }

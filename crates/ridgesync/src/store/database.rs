@@ -9,7 +9,7 @@ use ridgesync_core::store::StoreError;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, MAIN_DB, OpenFlags, Row};
 
-use super::error::{DiskError, DiskResult};
+use super::error::{DiskError, DiskResult, clear_errno};
 
 /// The oldest version that opens. `Replica::open` converts its state, boards and journal.
 pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;
@@ -59,8 +59,14 @@ pub(super) fn connect_writer(path: &Path, mut file: &File, log_index: LogIndex) 
     }
     let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, log_index)?;
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
+    connection.execute_batch("PRAGMA journal_mode = WAL")?;
+    let mode: String = connection.pragma_query_value(None, "journal_mode", |row| row.get(0))?;
+    if mode != "wal" {
+        let message = format!("journal_mode is {mode}, expected wal; the file system must be local");
+        return Err(DiskError(StoreError::Io(message)));
+    }
     connection.execute_batch(
-        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+        "PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
          PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -1024; PRAGMA cache_spill = 1024;
          PRAGMA wal_autocheckpoint = 0; PRAGMA temp_store = MEMORY;",
     )?;
@@ -125,6 +131,7 @@ fn configure_reader(connection: Connection) -> DiskResult<Connection> {
 }
 
 fn connect(path: &Path, access: OpenFlags, log_index: LogIndex) -> DiskResult<Connection> {
+    clear_errno();
     let mut flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     flags.set(OpenFlags::SQLITE_OPEN_URI, path.to_string_lossy().starts_with(MEMORY_URI_PREFIX));
     let connection = match log_index {

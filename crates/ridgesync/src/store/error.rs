@@ -54,7 +54,7 @@ impl From<io::Error> for DiskError {
 }
 
 impl From<rusqlite::Error> for DiskError {
-    /// SQLite's codes do not tell a quota from a failing disk, so this reads `errno`, as `sqlite3_system_errno` does.
+    /// SQLite's codes do not tell a quota from a failing disk, so this reads `errno`.
     fn from(error: rusqlite::Error) -> Self {
         let cause = io::Error::last_os_error();
         let failure = match &error {
@@ -95,6 +95,16 @@ impl From<rusqlite::Error> for DiskError {
 pub(super) fn is_commit_recoverable(error: &rusqlite::Error) -> bool {
     let code = error.sqlite_error().map(|failure| failure.extended_code.get());
     !matches!(code, Some(ffi::SQLITE_FULL | ffi::SQLITE_IOERR_WRITE))
+}
+
+pub(crate) fn convert_io_error(error: io::Error) -> StoreError {
+    DiskError::from(error).0
+}
+
+/// Must precede each use of a connection. The `errno` of an earlier failure on this thread would make damage look like a
+/// failed read, or another error like a full disk. SQLite saves none for the failed reads that it reports as corruption.
+pub(super) fn clear_errno() {
+    errno::set_errno(errno::Errno(0));
 }
 
 pub(crate) fn is_space_error(error: &io::Error) -> bool {

@@ -88,7 +88,7 @@ pub(crate) fn read_intact_content(path: &Path) -> Result<Vec<u8>, StoreError> {
     read_content(path, true)
 }
 
-fn read_content(path: &Path, allow_short_file: bool) -> Result<Vec<u8>, StoreError> {
+pub(super) fn read_content(path: &Path, allow_short_file: bool) -> Result<Vec<u8>, StoreError> {
     fs::read(path).or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => Ok(Vec::new()),
         _ => read_intact_pages(path, allow_short_file)
@@ -159,6 +159,11 @@ impl Mirror {
         Some(MirrorVerifier { file, expected, actual: MirrorDigest::default() })
     }
 
+    /// Whether the file lacks the records of a commit, which must then not be acknowledged.
+    pub(crate) fn has_failed_append(&self) -> bool {
+        decode_mirror(&self.pending_records).any(|record| !matches!(record, MirrorRecord::Commit { .. }))
+    }
+
     pub(crate) fn is_complete(&self) -> bool {
         self.get_digest().is_some()
     }
@@ -216,7 +221,7 @@ impl Mirror {
         let _ = self.file.set_len(self.length);
     }
 
-    /// Appends and syncs encoded records. The database has them already, so a failure is logged and not returned.
+    /// Appends and syncs encoded records. The database has them already, so a failure shows only in [`Mirror::has_failed_append`].
     pub(super) fn append(&mut self, records: &[u8]) {
         self.recorded_digest = None;
         self.pending_records.extend_from_slice(records);
@@ -226,10 +231,7 @@ impl Mirror {
         // A failed sync marks the pages as clean, so the second attempt writes them again.
         let mut result = self.write_pending_records().or_else(|_| self.write_pending_records());
         let is_first_failure = self.pending_records.len() == records.len();
-        if is_first_failure
-            && result.as_ref().is_err_and(|error| !is_space_error(error))
-            && self.copy_to_new_file().is_ok()
-        {
+        if result.as_ref().is_err_and(|error| !is_space_error(error)) && self.copy_to_new_file().is_ok() {
             result = self.write_pending_records();
         }
         match result {

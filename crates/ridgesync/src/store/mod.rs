@@ -19,6 +19,7 @@ mod run;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod unread_mirrors;
 mod writer;
 
 use std::cell::{Cell, RefCell, RefMut};
@@ -31,8 +32,8 @@ use rusqlite::Connection;
 
 pub(crate) use self::checksum::{read_checksummed, write_checksummed};
 pub use self::database::STORE_FORMAT_VERSION;
-pub(crate) use self::error::is_space_error;
 use self::error::{DiskError, DiskResult};
+pub(crate) use self::error::{convert_io_error, is_space_error};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{
@@ -41,6 +42,7 @@ pub(crate) use self::mirror::{
 };
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
+pub(crate) use self::unread_mirrors::UnreadMirrors;
 use self::writer::{Contents, StoreWriter};
 use crate::files::{create_private_directory, is_file_at, move_content, open_private_file};
 use crate::{Error, Result};
@@ -188,6 +190,10 @@ impl DiskStore {
     /// The bytes of recent entries that the next start would replay.
     pub(crate) fn get_replay_length(&self) -> u64 {
         self.writer.borrow().committed.recent.get_replay_length()
+    }
+
+    pub(crate) fn has_staged_writes(&self) -> bool {
+        !self.writer.borrow().is_idle()
     }
 
     pub(crate) fn get_commit_count(&self) -> u64 {

@@ -92,6 +92,7 @@ impl DiskReader {
         let pool = pool.as_ref().ok_or_else(|| DiskError(StoreError::Io("the store is closed".into())))?;
         let idle_connection = pool.lock().pop();
         let connection = idle_connection.map_or_else(|| connect_reader(&self.0.database_path), Ok)?;
+        super::error::clear_errno();
         let result = read(&connection);
         pool.lock().push(connection);
         Ok(result?)

@@ -204,8 +204,7 @@ impl DamagedStore {
         mut read: impl FnMut() -> DiskResult<T>,
     ) -> Result<Option<T>, StoreError> {
         let mut attempt = || {
-            // The `EIO` of an earlier read would make damage look like a failed read.
-            errno::set_errno(errno::Errno(0));
+            super::error::clear_errno();
             read().map_err(StoreError::from)
         };
         let first_result = attempt();

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
@@ -9,9 +10,9 @@ use rusqlite::Connection;
 use super::checkpoint::Checkpointer;
 use super::counter::{CommitCounter, CounterRecord};
 use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
-use super::error::{DiskError, DiskResult, is_commit_recoverable, is_space_error};
+use super::error::{DiskError, DiskResult, clear_errno, is_commit_recoverable, is_space_error};
 use super::free_pages::deallocate_free_pages;
-use super::mirror::{Mirror, MirrorRecord, find_commit_count, read_mirror};
+use super::mirror::{Mirror, MirrorRecord, find_commit_count, read_mirror_for_recovery};
 use super::recent::RecentEntries;
 use super::reserve::{FileLengths, Reserve};
 use super::{
@@ -22,6 +23,12 @@ use crate::{Error, Result};
 
 /// An empty file that keeps an inode for the write-ahead log, which SQLite deletes at a stop.
 const SPARE_FILE_NAME: &str = "spare";
+
+/// How long the connection waits for a lock, which is rusqlite's default.
+const BUSY_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// How long emptying the write-ahead log waits for readers. Commits wait meanwhile.
+const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 const REVOCATION_ATTEMPT_COUNT: usize = 3;
 
@@ -148,7 +155,7 @@ impl StoreWriter {
         // After a power loss the counter can be stale, and so differs from the mirror.
         let has_lost_commits = recorded_commit_count > commit_count
             || !mirror.has_recorded_digest()
-                && find_commit_count(&read_mirror(data_directory).unwrap_or_default(), mirror_length)
+                && find_commit_count(&read_mirror_for_recovery(data_directory)?, mirror_length)
                     > commit_count;
         let reader = DiskReader::new(path.clone(), contents.recent.clone());
         let mut writer = Self {
@@ -234,6 +241,7 @@ impl StoreWriter {
         if let DatabaseTransaction::Failed(error) = &self.transaction {
             return Err(error.clone());
         }
+        clear_errno();
         Ok(read(&self.connection, &self.staged)?)
     }
 
@@ -242,6 +250,7 @@ impl StoreWriter {
         &mut self,
         write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
     ) -> Result<(), StoreError> {
+        clear_errno();
         let begun = match &self.transaction {
             DatabaseTransaction::Failed(error) => return Err(error.clone()),
             DatabaseTransaction::Open => Ok(()),
@@ -405,6 +414,7 @@ impl StoreWriter {
     }
 
     pub(super) fn deallocate_free_pages(&mut self) -> DiskResult<()> {
+        clear_errno();
         let commit_count = self.committed.recent.get_commit_count();
         if self.is_in_memory()
             || self.deallocated_commit_count == commit_count
@@ -422,9 +432,12 @@ impl StoreWriter {
     fn truncate_log(&mut self) -> DiskResult<bool> {
         self.checkpointer.wait_for_thread();
         self.checkpointer.log_length = 0;
-        let is_busy: bool =
-            self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
-        Ok(!is_busy)
+        clear_errno();
+        self.connection.busy_timeout(TRUNCATION_TIMEOUT)?;
+        let is_busy =
+            self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>(0));
+        self.connection.busy_timeout(BUSY_TIMEOUT)?;
+        Ok(!is_busy?)
     }
 
     pub(super) fn grow_reserve(&mut self) {

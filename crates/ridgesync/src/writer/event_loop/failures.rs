@@ -4,6 +4,7 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Delivery};
 
 use super::EventLoop;
+use crate::board_mirror::read_mirrored_entries;
 use crate::loss_marker::LossMarker;
 use crate::recovery::{rebuild_replica, remove_quarantine};
 use crate::store::read_mirror_for_recovery;
@@ -54,6 +55,9 @@ impl EventLoop {
                     read_mirror_for_recovery(&self.lock.path)?;
                 }
                 self.ingest(Delivery::Damaged(range))?;
+                let mut entries = read_mirrored_entries(&self.lock.path);
+                entries.retain(|entry| (range.first_dot()..=range.last_dot()).contains(&entry.dot));
+                self.ingest(Delivery::Recovered(entries))?;
                 self.flush()?;
                 self.needs_advance = true;
                 Ok(())
@@ -88,8 +92,8 @@ impl EventLoop {
             tracing::warn!("the disk is full; dropping relay data");
         }
         if !self.store().has_reserve() {
-            let view = self.replica().view();
-            self.board_mirror.remove_full_disk_updates(&view);
+            let (replica, board_mirror) = self.borrow_board_mirror();
+            board_mirror.remove_full_disk_updates(replica);
         }
         self.store().release_reserve()?;
         self.trim_mirror();
@@ -115,10 +119,7 @@ impl EventLoop {
             self.replica().release_space()?;
             self.flush()?;
         }
-        self.store().release_reserve()?;
-        let view = self.replica().view();
-        self.board_mirror.append_update(&view, true);
-        Ok(())
+        self.store().release_reserve()
     }
 
     /// The writer can go on with a removed database, but no reader and no later start can open it.

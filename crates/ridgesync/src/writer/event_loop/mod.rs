@@ -21,7 +21,7 @@ use crate::board_mirror::BoardMirror;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::loss_marker::LossMarker;
-use crate::mirroring::{complete_mirror, trim_mirror};
+use crate::mirroring::{complete_mirror, confirm_mirror, trim_mirror};
 use crate::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
 use crate::store::{DirectoryLock, MirrorVerifier};
 use crate::{DiskStore, Result};
@@ -84,8 +84,7 @@ impl EventLoop {
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         // Whatever the first view shows must have its second copy. `run` handles a failure.
         let _ = complete_mirror(replica.store(), &replica.view());
-        let board_mirror =
-            BoardMirror::open(&lock.path, config.device, &replica.view(), replica.store().is_full());
+        let board_mirror = BoardMirror::open(&replica);
         Ok(Self {
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
@@ -156,7 +155,7 @@ impl EventLoop {
             tracing::warn!(%error, "cannot complete the mirror");
         }
         self.maintain_board_mirror();
-        self.board_mirror.sync_received_data();
+        self.sync_board_mirror();
         Ok(())
     }
 
@@ -238,9 +237,11 @@ impl EventLoop {
         if result == Err(StoreError::Full) && writes.len() > 1 {
             return writes.into_iter().try_for_each(|write| self.run_write_group(vec![write]));
         }
+        let view = self.replica().view();
+        let confirmation = confirm_mirror(self.store(), &view);
         for mut write in writes {
             let result = result.clone().or_else(|error| self.repeat_known_request(&mut *write).ok_or(error));
-            write.reply(result);
+            write.reply(result.and(confirmation.clone()));
         }
         Ok(())
     }
@@ -258,7 +259,7 @@ impl EventLoop {
             write.stage(WriteContext { replica: self.replica(), now, needs_advance: &mut needs_advance })?;
         }
         self.flush()?;
-        self.board_mirror.sync_received_data();
+        self.sync_board_mirror();
         self.needs_advance |= needs_advance;
         Ok(())
     }
@@ -373,12 +374,25 @@ impl EventLoop {
 
     /// On a full disk the board mirror is written anew only to shorten it.
     fn maintain_board_mirror(&mut self) {
-        let view = self.replica().view();
-        if self.store().is_full() {
-            self.board_mirror.release_space(&view);
-        } else {
-            self.board_mirror.maintain_file(&view);
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        let maintain =
+            if replica.store().is_full() { BoardMirror::release_space } else { BoardMirror::maintain_file };
+        match maintain(board_mirror, replica) {
+            Err(error @ StoreError::DamagedEntries(_)) => self.reported_errors.push(error),
+            Err(error) => {
+                tracing::warn!(%error, "cannot replace the board mirror; each maintenance tries again")
+            }
+            Ok(()) => {}
         }
+    }
+
+    fn sync_board_mirror(&mut self) {
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        board_mirror.sync_received_data(replica);
+    }
+
+    fn borrow_board_mirror(&mut self) -> (&Replica<DiskStore>, &mut BoardMirror) {
+        (self.replica.as_ref().expect("the loop ends when a rebuild fails"), &mut self.board_mirror)
     }
 
     fn resume_salvage(&mut self) -> Result<(), StoreError> {
@@ -429,15 +443,19 @@ impl EventLoop {
         restore_own_entries(replica, now)
             .and_then(|()| self.loss_marker.update_before_flush(replica))
             .inspect_err(|_| replica.roll_back())?;
-        let changes = replica.flush()?;
+        let mut update = None;
+        let result = replica.flush_with(|replica| {
+            update = self.board_mirror.prepare_update(replica)?;
+            Ok(())
+        });
+        if let Some(update) = update {
+            self.board_mirror.finish_update(update, result.is_ok());
+        }
+        let changes = result?;
         self.loss_marker.update_after_flush(replica);
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
-        if has_committed {
-            let view = self.replica().view();
-            self.board_mirror.append_update(&view, self.store().is_full());
-        }
         let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
         if has_committed || is_full_changed || !self.staged_replies.is_empty() {
             self.publish(changes);
