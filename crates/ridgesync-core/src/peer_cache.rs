@@ -13,7 +13,7 @@ pub(crate) enum CacheKey {
     Baselines(DeviceId),
     /// One for each peer, and on a tablet also the latest from any peer.
     PartialFrame(Option<DeviceId>),
-    /// The round trip of the last session with the peer, if that was measured as an uplink.
+    /// The round trip of the last session with the peer, if that was measured as an uplink, and the wall time of that.
     UplinkRoundTrip(DeviceId),
     /// The boards in the device's latest profile.
     ReportedBoards(DeviceId),
@@ -37,6 +37,8 @@ pub(crate) enum CacheKey {
     NameStamps,
     /// The boards whose name is confirmed, as `replica::names` explains. Without a stamp, such a name is the first.
     StampedBoards,
+    /// The number of consecutive meetings with the peer that ended while a response waited for its upload.
+    CutUploadCount(DeviceId),
 }
 
 pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;
@@ -56,7 +58,7 @@ pub(crate) fn load_stamped_boards(store: &dyn StoreReader) -> crate::BoardSet {
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 6] {
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 7] {
         [
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
@@ -64,6 +66,7 @@ impl CacheKey {
             Self::SentNeighbors(peer),
             Self::LargePiece(peer),
             Self::JoinRequestCursor(peer),
+            Self::CutUploadCount(peer),
         ]
     }
 

@@ -36,6 +36,10 @@ pub struct Tuning {
     pub min_shared_wait_ms: u64,
     /// After a full disk has prevented the translation of an earlier release's entries, the next attempt waits this long.
     pub translation_retry_s: u64,
+    /// The longest time for which a short response on the active boards waits for a bulk transfer.
+    pub max_urgent_delay_ms: u64,
+    /// An idle uplink that is not declared is measured again after this long, and then at growing intervals.
+    pub first_probe_interval_ms: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
 }
@@ -57,6 +61,8 @@ impl Default for Tuning {
             max_planned_bytes: 512 << 20,
             min_shared_wait_ms: 1_000,
             translation_retry_s: 600,
+            max_urgent_delay_ms: 1_500,
+            first_probe_interval_ms: 10_000,
             max_unsummarized_notice_count: 16,
         }
     }
@@ -86,6 +92,8 @@ impl Tuning {
             max_planned_bytes: default.max_planned_bytes,
             min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
             translation_retry_s: default.translation_retry_s,
+            max_urgent_delay_ms: choose(20, [0, default.max_urgent_delay_ms as usize, 100]) as u64,
+            first_probe_interval_ms: default.first_probe_interval_ms,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
         }
     }

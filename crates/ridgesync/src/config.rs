@@ -44,7 +44,7 @@ pub struct NodeConfig {
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
     /// Peers send keep-alives, and the default outlasts them plus a 70 s satellite stall. The protocol itself ends a
     /// session after 100 s of silence, so a longer timeout applies only to handshakes. An idle uplink has fewer
-    /// keep-alives, and always times out after 120 s.
+    /// keep-alives, and always times out after 130 s.
     pub silence_timeout: Duration,
 }
 

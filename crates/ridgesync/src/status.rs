@@ -203,7 +203,7 @@ pub struct SessionStatus {
     pub bytes_sent: u64,
     /// TCP payload bytes, TLS included.
     pub bytes_received: u64,
-    /// Whether nothing has arrived for 45 s, although the peer sends keep-alives. The link may be down.
+    /// Whether nothing has arrived for 50 s, although the peer sends keep-alives. The link may be down.
     #[serde(default)]
     pub is_silent: bool,
     /// Whether this device's boards have caught up with the peer. It is `false` while `is_silent`.

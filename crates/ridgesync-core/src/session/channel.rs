@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
 use super::config::{Progress, SessionConfig};
 use super::hub::Registration;
+use super::lifecycle::Lifecycle;
 use super::link::Link;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
@@ -70,6 +71,8 @@ pub(super) struct Peer {
     pub is_unsubscribed: bool,
     pub is_relay_paused: bool,
     pub is_synced: bool,
+    /// Whether its stream `UPLOAD` is open.
+    pub is_uploading: bool,
     /// The number of its claim, until this side has confirmed it.
     pub unconfirmed_claim_number: Option<u32>,
 }
@@ -98,6 +101,7 @@ impl Peer {
 /// The outputs of a session, and the state of its link.
 pub(super) struct Channel {
     pub link: Link,
+    pub lifecycle: Lifecycle,
     pub sets: Sets,
     /// Whether `sets` has been given a writer table.
     has_table: bool,
@@ -121,6 +125,7 @@ pub(super) struct Channel {
     pub trimmed_dots: HashSet<Dot>,
     /// See [`Session::take_peer_renames`](super::Session::take_peer_renames).
     pub peer_renames: Vec<(crate::BoardId, String)>,
+    /// Only its counts. [`Session::progress`](super::Session::progress) adds the rest.
     pub progress: Progress,
     pub permit: WorkPermit,
     /// The earliest time at which something that waits can continue.
@@ -131,6 +136,7 @@ impl Channel {
     pub fn new(link: Link, encoding: Encoding, codec: Arc<dyn EntryCodec>) -> Self {
         Self {
             link,
+            lifecycle: Lifecycle::default(),
             sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
             has_table: false,
             encoding,
@@ -185,6 +191,11 @@ impl Channel {
 
     pub fn send(&mut self, message: Message) {
         self.sets.write_message(message, &mut self.output, self.link.sent_bytes);
+    }
+
+    /// The stream offset of the end of `output`.
+    pub fn get_output_offset(&self) -> u64 {
+        self.link.sent_bytes + self.output.len() as u64
     }
 
     /// `operation_length` is the encoded length of their slices.

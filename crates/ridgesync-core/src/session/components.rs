@@ -9,6 +9,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
 use super::fetch::{CrewRole, Fetch};
+use super::lifecycle::LifecycleEvent;
 use super::mover_names::MoverNames;
 use super::notices::NoticeExchange;
 use super::opening::Opening;
@@ -16,8 +17,10 @@ use super::peer_messages::{
     deliver_peer_boards, observe_request, receive_inventory, record_first_copies, record_peer_names,
     record_stored_entries,
 };
-use super::serve::{Holds, Serve};
+use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
+use super::streams::{Priority, UPLOAD};
+use super::upload::{UploadReceiver, confirm_upload};
 use super::wire::{self, Message, Phase, Purpose, Request, Stream};
 use crate::delivery::Download;
 use crate::state::{JoinRequest, RefillRequest};
@@ -44,7 +47,7 @@ pub(super) struct Components {
     notices: NoticeExchange,
     pub crew: CrewRole,
     fetch: Fetch,
-    /// The requests that wait for the end of an upload, and the view from which they were made.
+    /// The requests that wait for the leading part of an upload, and the view from which they were made.
     unsent_requests: Option<(View, VecDeque<(Stream, Request)>)>,
     /// The stream of a request for all other names, which waits for the rest of this device's directory.
     unsent_names_stream: Option<Stream>,
@@ -59,14 +62,13 @@ pub(super) struct Components {
     pub movers: MoverNames,
     reassembly: Reassembly,
     retired_set_count: usize,
-    /// See [`Session::serve_only`](super::Session::serve_only).
-    pub is_serving_only: bool,
-    /// The monotonic time since which such a session has had no request to answer.
+    upload: UploadReceiver,
+    has_confirmed_upload: bool,
+    /// The monotonic time since which a session that only serves has had no request to answer.
     serving_idle_since_ms: Option<u64>,
     /// What the peer and the replica have been told.
     is_unsubscribed: bool,
     is_relay_paused: bool,
-    has_sent_synced: bool,
     download: Option<Download>,
     /// The wall time of the last `Met`, and the number of names that the peer had then.
     last_meeting: Option<(u64, u32)>,
@@ -93,11 +95,11 @@ impl Components {
             movers: MoverNames::default(),
             reassembly,
             retired_set_count: 0,
-            is_serving_only: false,
+            upload: UploadReceiver::default(),
+            has_confirmed_upload: false,
             serving_idle_since_ms: None,
             is_unsubscribed: false,
             is_relay_paused: false,
-            has_sent_synced: false,
             download: None,
             last_meeting: None,
         }
@@ -109,6 +111,7 @@ impl Components {
         if matches!(message, Message::Hello(_)) == peer.hello.is_some() {
             return Err(SessionError::Unexpected { message: "Hello", circumstance: "twice, or not first" });
         }
+        let was_known_uplink = channel.link.is_known_uplink();
         match message {
             Message::Hello(hello) => Opening::receive_hello(hello, peer, channel),
             Message::PartialFrame { hash, length } => {
@@ -123,6 +126,7 @@ impl Components {
                 }
                 channel.sets.record_ack(channel.link.acked_bytes);
             }
+            Message::AckRequest(_) => channel.link.is_ack_due = true,
             Message::LinkMeasured { is_uplink } => {
                 channel.link.record_class(is_uplink);
                 self.opening.remember_class(is_uplink, inputs, channel);
@@ -133,7 +137,7 @@ impl Components {
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
-                (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
+                (self.fetch, self.serve, self.announce, self.gossip, channel.sent_dots) = Default::default();
                 (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
             }
             Message::DeviceNameRequest(devices) => self.movers.receive_request(devices),
@@ -154,6 +158,8 @@ impl Components {
                 self.route_message(message, inputs)?;
             }
         }
+        // The earlier rounds have left out the history that a local link carries.
+        self.peer.news_count += u64::from(was_known_uplink && !self.channel.link.is_uplink());
         Ok(())
     }
 
@@ -213,7 +219,7 @@ impl Components {
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
             Message::RelayPaused(is_paused) => peer.is_relay_paused = is_paused,
-            Message::Push(push) => self.announce.receive_push(&push, inputs, channel)?,
+            Message::Push(frame) => self.announce.receive_push(&frame, channel)?,
             Message::Receipt(bytes) => {
                 let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?;
                 record_first_copies(&dots, &DotSet::new(), inputs, channel);
@@ -248,10 +254,17 @@ impl Components {
             }
             Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
             Message::Response(stream, response) => {
-                if let Some(response) =
-                    self.reassembly.insert_response(stream, response, &mut channel.deliveries)?
-                {
-                    self.fetch.receive_response((stream, response), inputs, peer, channel)?;
+                match self.reassembly.insert_response(stream, response, &mut channel.deliveries)? {
+                    Some(response) if stream == UPLOAD => {
+                        peer.is_uploading = !matches!(response, wire::Response::End { .. });
+                        if !self.upload.receive_response(response, inputs, channel)? {
+                            self.fetch.reject_upload(channel);
+                        }
+                    }
+                    Some(response) => {
+                        self.fetch.receive_response((stream, response), inputs, peer, channel)?
+                    }
+                    None => {}
                 }
             }
             _ => unreachable!("receive_message handles the other messages"),
@@ -262,7 +275,7 @@ impl Components {
     /// Completes the deliveries from `first_index` on, which one call of `receive` has made.
     pub fn finish_receiving(&mut self, first_index: usize, inputs: &Inputs<'_>) {
         let (channel, config) = (&mut self.channel, inputs.config);
-        self.fetch.deliver_buffered(channel);
+        self.fetch.deliver_buffered(first_index, channel);
         self.reassembly.save_part(&mut channel.deliveries);
         self.movers.observe_deliveries(first_index, inputs, channel);
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
@@ -294,7 +307,7 @@ impl Components {
     }
 
     pub fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
-        if self.is_serving_only && self.has_unrecorded_gap(inputs) {
+        if self.channel.lifecycle.is_serving_only() && self.has_unrecorded_gap(inputs) {
             return Err(StoreError::Full.into());
         }
         let (channel, peer) = (&mut self.channel, &mut self.peer);
@@ -317,7 +330,7 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
-            if may_fetch && !self.is_serving_only && self.unsent_requests.is_none() {
+            if may_fetch && !channel.lifecycle.is_serving_only() && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));
             }
@@ -330,8 +343,10 @@ impl Components {
             self.movers.poll_names(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
-        if !self.is_serving_only {
-            self.report_progress(inputs);
+        if !self.channel.lifecycle.is_serving_only() {
+            self.advance_lifecycle(inputs);
+            self.report_meeting(inputs);
+            self.poll_probe(inputs);
         } else if self.peer.is_synced || self.poll_serving_timeout(inputs) {
             return Err(StoreError::Full.into());
         }
@@ -372,7 +387,13 @@ impl Components {
         let inputs = &Inputs { view, state: &view.0, ..*inputs };
         while let Some((stream, request)) = requests.pop_front() {
             if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &request {
-                match self.announce.prepare_request(from, inputs, channel) {
+                match prepare_request(
+                    (&mut self.serve, &mut self.announce),
+                    from,
+                    inputs,
+                    &self.peer,
+                    channel,
+                ) {
                     Ok(true) => {}
                     Ok(false) => {
                         requests.push_front((stream, request));
@@ -394,14 +415,15 @@ impl Components {
 
     fn poll_announcements(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
-        self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
+        self.announce.poll_announcements(&mut self.serve, inputs, peer, channel)?;
         // This precedes `Synced` and the end of the peer's final check, whichever session or call has brought the entries.
-        if !channel.progress.is_complete && peer.confirm_dots(&inputs.state.archived) {
+        if !channel.lifecycle.is_complete() && !peer.is_uploading && peer.confirm_dots(&inputs.state.archived)
+        {
             self.announce.send_inventory(false, inputs, channel)?;
         }
         self.gossip.poll_requests(inputs, peer, channel);
         // An assignment that cannot be recorded would be repeated for every peer.
-        if !self.is_serving_only {
+        if !channel.lifecycle.is_serving_only() {
             self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
         }
         let claim = self.gossip.take_changed_claim(inputs, channel);
@@ -427,9 +449,12 @@ impl Components {
         // Of two devices at most one waits for the other's entries.
         let takes_uploads = inputs.state.is_archive
             || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
-        let is_awaiting_urgent = self.fetch.is_awaiting_urgent();
-        let holds = Holds { is_awaiting_urgent, awaits_upload: takes_uploads && is_awaiting_urgent };
-        if let Some(cut) = self.serve.poll_responses(inputs, (peer, holds), channel)? {
+        let downloads = OpenDownloads {
+            has_data: self.fetch.is_awaiting_data(),
+            has_started: self.fetch.list_started_streams().next().is_some(),
+            has_upload: takes_uploads && self.fetch.is_awaiting_class(Priority::Active),
+        };
+        if let Some(cut) = self.serve.poll_responses(inputs, (peer, downloads), channel)? {
             self.opening.renew_baseline(cut, inputs, peer, channel);
             // Announcements have waited for the response.
             channel.wake_ms = inputs.now.monotonic_ms;
@@ -444,7 +469,8 @@ impl Components {
     /// The rest of a long directory cannot resume, so it follows all entries and snapshots in both directions.
     fn poll_directory(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
         let channel = &mut self.channel;
-        let is_idle = channel.progress.is_current && self.serve.is_idle() && !self.fetch.is_awaiting_data();
+        let is_idle =
+            channel.lifecycle.is_current() && self.serve.is_idle() && !self.fetch.is_awaiting_data();
         if is_idle && self.announce.has_partial_directory() {
             self.announce.complete_directory(inputs, channel)?;
         }
@@ -455,29 +481,59 @@ impl Components {
         Ok(())
     }
 
-    fn report_progress(&mut self, inputs: &Inputs<'_>) {
+    fn poll_probe(&mut self, inputs: &Inputs<'_>) {
+        let (channel, now_ms) = (&mut self.channel, inputs.now.monotonic_ms);
+        let offset = channel.get_output_offset();
+        let Some(probe) = channel.link.get_probe().filter(|_| inputs.config.is_dialer) else { return };
+        match probe.get_due_ms(inputs.get_tuning().first_probe_interval_ms, now_ms) {
+            Some(due_ms) if due_ms <= now_ms => {
+                let padding = probe.start_request(offset, now_ms);
+                channel.send(Message::AckRequest(padding));
+            }
+            Some(due_ms) => _ = channel.wait_until(due_ms, inputs.now),
+            None => {}
+        }
+    }
+
+    /// Applies each event of the life cycle whose condition holds.
+    fn advance_lifecycle(&mut self, inputs: &Inputs<'_>) {
         let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
         // A leader's download can have brought all that the archive had at the start of this session.
-        let start_s = self
-            .peer
-            .hello
-            .as_ref()
-            .and_then(|hello| hello.archive_time_s)
-            .filter(|_| !channel.progress.is_current);
-        channel.progress.is_current |= start_s.zip(state.get_current_age()).is_some_and(|(start_s, age)| {
-            age.archive == config.peer && age.time_s >= start_s && self.crew.has_followed
-        });
+        let is_served_by_leader = || {
+            let start_s = self.peer.hello.as_ref().and_then(|hello| hello.archive_time_s);
+            self.crew.has_followed
+                && start_s
+                    .zip(state.get_current_age())
+                    .is_some_and(|(start_s, age)| age.archive == config.peer && age.time_s >= start_s)
+        };
+        if self.fetch.has_caught_up() || is_served_by_leader() {
+            channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);
+        }
         if self.fetch.is_synced(inputs, &self.peer)
             && self.reports.is_settled(inputs)
             && self.movers.is_settled()
-            && !std::mem::replace(&mut self.has_sent_synced, true)
+            && channel.lifecycle.apply_event(LifecycleEvent::RequestsFinished)
         {
             self.reassembly.remove_unused_part(&mut channel.deliveries);
             channel.send(Message::Synced);
         }
-        channel.progress.is_complete = self.has_sent_synced && self.peer.is_synced;
-        let is_busy = !channel.progress.is_complete || self.fetch.is_awaiting() || !self.serve.is_idle();
+        if self.peer.is_synced {
+            channel.lifecycle.apply_event(LifecycleEvent::PeerSynced);
+        }
+        let is_busy = !channel.lifecycle.is_complete() || self.fetch.is_awaiting() || !self.serve.is_idle();
         channel.link.set_busy(is_busy, now.monotonic_ms);
+    }
+
+    /// Tells the replica that the peer has been met.
+    fn report_meeting(&mut self, inputs: &Inputs<'_>) {
+        let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
+        if config.is_peer_archive
+            && channel.lifecycle.is_current()
+            && !self.serve.is_serving_urgent()
+            && !std::mem::replace(&mut self.has_confirmed_upload, true)
+        {
+            confirm_upload(inputs, channel);
+        }
         let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);
         let is_due = |(met_s, count): (u64, u32)| {
             met_s.abs_diff(now.wall_s) >= MEETING_INTERVAL_S || count != name_count
@@ -488,7 +544,7 @@ impl Components {
                 && self.fetch.is_replacing_join_snapshots()
                 && state.lacks_archived_entries()
         };
-        if channel.progress.is_current
+        if channel.lifecycle.is_current()
             && (!self.fetch.is_awaiting_urgent() || awaits_only_joins())
             && (self.last_meeting.is_none_or(is_due) || config.is_peer_archive && state.is_stale_gateway())
         {
@@ -519,6 +575,22 @@ impl Components {
             std::mem::take(&mut channel.output)
         })
     }
+}
+
+/// Sends what the peer needs before it plans a response on the active boards from the cut `from`. Returns false if it has
+/// sent only a part of that, and must be called again.
+fn prepare_request(
+    (serve, announce): (&mut Serve, &mut Announce),
+    from: &DotSet,
+    inputs: &Inputs<'_>,
+    peer: &Peer,
+    channel: &mut Channel,
+) -> Result<bool, StoreError> {
+    let has_upload = inputs.config.is_peer_archive && !announce.has_sent_inventory();
+    if has_upload && !serve.write_leading_upload(from, inputs, peer, channel)? {
+        return Ok(false);
+    }
+    announce.send_inventory(false, inputs, channel).map(|()| true)
 }
 
 /// The delivery that makes the replica forget damaged entries. Any other error ends the session.

@@ -13,6 +13,7 @@ mod fetch;
 mod frames;
 mod history;
 mod hub;
+mod lifecycle;
 mod link;
 mod mover_names;
 mod names;
@@ -21,6 +22,8 @@ mod opening;
 mod peer_messages;
 mod serve;
 mod sets;
+mod streams;
+mod upload;
 mod wire;
 mod work;
 
@@ -33,6 +36,7 @@ use self::components::Components;
 pub use self::config::{Context, Progress, SessionConfig, SessionError};
 pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
+use self::lifecycle::LifecycleEvent;
 use self::link::Link;
 pub use self::mover_names::DeviceNames;
 use self::opening::Opening;
@@ -132,9 +136,8 @@ impl Session {
     /// for nothing more, delivers only damage, and fails with [`StoreError::Full`] once the peer has all that it asked for,
     /// or has stopped asking.
     pub fn serve_only(&mut self) {
-        let components = &mut self.components;
-        (components.is_serving_only, components.reports.is_discarding) = (true, true);
-        components.channel.progress.is_complete = false;
+        self.components.channel.lifecycle.apply_event(LifecycleEvent::DiskFull);
+        self.components.reports.is_discarding = true;
     }
 
     /// Tells the session that the host has computed, written or queued for it for `working_ms` since the last such call,
@@ -262,8 +265,9 @@ impl Session {
     /// What the replica must ingest, in order, before the next poll.
     pub fn take_deliveries(&mut self) -> Vec<Delivery> {
         let mut deliveries = std::mem::take(&mut self.components.channel.deliveries);
-        deliveries
-            .retain(|delivery| !self.components.is_serving_only || matches!(delivery, Delivery::Damaged(_)));
+        deliveries.retain(|delivery| {
+            !self.components.channel.lifecycle.is_serving_only() || matches!(delivery, Delivery::Damaged(_))
+        });
         deliveries
     }
 
@@ -276,7 +280,12 @@ impl Session {
     /// How far the session has come, as of the last poll.
     pub fn progress(&self) -> Progress {
         let channel = &self.components.channel;
-        Progress { is_uplink: channel.link.is_uplink(), ..channel.progress }
+        Progress {
+            is_current: channel.lifecycle.is_current(),
+            is_complete: channel.lifecycle.is_complete(),
+            is_uplink: channel.link.is_uplink(),
+            ..channel.progress
+        }
     }
 
     /// Whether a response that the peer's boards need is open.

@@ -123,7 +123,7 @@ impl MoverNames {
             || self.names.is_none()
             || peer.hello.is_none()
             || self.checked_view.as_ref().is_some_and(|view| view.is_same(inputs.view))
-            || (channel.progress.is_complete && (!inputs.config.is_live || now_ms < self.next_check_ms))
+            || (channel.lifecycle.is_complete() && (!inputs.config.is_live || now_ms < self.next_check_ms))
         {
             return;
         }

@@ -2,6 +2,7 @@
 
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
+use super::link::MAX_CAMP_ROUND_TRIP_MS;
 use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
@@ -10,6 +11,9 @@ use crate::{DotSet, ProtocolPath};
 
 /// A live session renews its baseline this often.
 const BASELINE_INTERVAL_MS: u64 = 600_000;
+
+/// An uplink with the round trip of a local link is remembered for this long. Load can have caused its measurement.
+const DOUBTFUL_CLASS_LIFETIME_S: u64 = 3_600;
 
 #[derive(Default)]
 pub(super) struct Opening {
@@ -30,7 +34,7 @@ pub(super) struct Opening {
 
 impl Opening {
     pub fn start(inputs: &Inputs<'_>, partial_frames: &[(u64, u32)], channel: &mut Channel) -> Self {
-        let Inputs { state, store, config, now, .. } = *inputs;
+        let Inputs { state, config, now, .. } = *inputs;
         channel.send(Message::Hello(Hello {
             features: 0,
             relay: inputs.is_relaying(),
@@ -46,7 +50,7 @@ impl Opening {
             .for_each(|&(hash, length)| channel.send(Message::PartialFrame { hash, length }));
         // The same peer at about the same round trip is probably behind the same link, which saves measuring it again.
         let remembered_ms: Option<u64> =
-            config.is_dialer.then(|| CacheKey::UplinkRoundTrip(config.peer).load_value(store)).flatten();
+            config.is_dialer.then(|| load_uplink_round_trip_ms(inputs)).flatten();
         if remembered_ms.is_some_and(|round_trip_ms| {
             channel.link.is_uplink() && 2 * config.round_trip_ms >= round_trip_ms
         }) {
@@ -73,7 +77,7 @@ impl Opening {
                 (CacheKey::UplinkRoundTrip(inputs.config.peer), channel.link.get_min_round_trip_ms());
             self.remembered_round_trip_ms = is_uplink.then_some(round_trip_ms);
             channel.deliveries.push(if is_uplink {
-                key.store_value(&round_trip_ms)
+                key.store_value(&(round_trip_ms, inputs.now.wall_s))
             } else {
                 key.remove_value()
             });
@@ -187,4 +191,14 @@ impl Opening {
         channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer, proposed_id));
         channel.send(Message::Baseline(sets));
     }
+}
+
+/// The round trip of an earlier session with the peer that was measured as an uplink, while that counts.
+fn load_uplink_round_trip_ms(inputs: &Inputs<'_>) -> Option<u64> {
+    let key = CacheKey::UplinkRoundTrip(inputs.config.peer);
+    // The values of store format 5 end before the time.
+    let is_recent = |(_, wall_s): (u64, u64)| wall_s.abs_diff(inputs.now.wall_s) < DOUBTFUL_CLASS_LIFETIME_S;
+    key.load_value(inputs.store).filter(|round_trip_ms| {
+        *round_trip_ms > MAX_CAMP_ROUND_TRIP_MS || key.load_value(inputs.store).is_some_and(is_recent)
+    })
 }

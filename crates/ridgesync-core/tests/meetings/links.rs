@@ -76,6 +76,7 @@ impl Network {
     }
 
     pub fn connect(&mut self, devices: [usize; 2], round_trip_ms: u64) {
+        self.hubs.resize_with(self.fleet.replicas.len(), Hub::default);
         let sessions = [0, 1].map(|side| {
             let (replica, peer) = (&self.fleet.replicas[devices[side]], devices[1 - side]);
             let is_peer_archive = self.fleet.replicas[peer].view().is_archive();

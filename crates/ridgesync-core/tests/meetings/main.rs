@@ -24,6 +24,7 @@ mod repeated_requests;
 mod reports;
 mod restores;
 mod satellite;
+mod scheduling;
 mod scoped;
 mod season;
 #[path = "../support/seeds.rs"]

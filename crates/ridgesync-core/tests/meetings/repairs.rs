@@ -258,7 +258,10 @@ fn a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting() {
     fleet.copy_entry(shown, 2, 1);
     let dependency = fleet.add(3, "A");
     fleet.copy_entry(dependency, 3, 2);
-    let edited = fleet.commit(2, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    // The upload of the edit takes several windows, so the first response precedes its end.
+    let padding = fleet.describe_large_item('A', "map", 4, 40_000);
+    let edited =
+        fleet.commit(2, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}, padding]));
     fleet.copy_entry(edited, 2, 1);
     fleet.commit(3, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     fleet.run_meeting(3, 0, false);

@@ -17,8 +17,8 @@ use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Tot
 /// A further session of one peer ends its oldest, which is most likely on a link that has gone silent.
 const MAX_SESSIONS_PER_PEER: usize = 16;
 
-/// One and a half of the longest keep-alive interval.
-const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(Session::MAX_KEEP_ALIVE_INTERVAL_MS * 3 / 2);
+/// A keep-alive is then 10 s late.
+const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(Session::MAX_KEEP_ALIVE_INTERVAL_MS + 10_000);
 
 /// One session, as other tasks see it.
 pub(crate) struct SessionHandle {

@@ -59,7 +59,7 @@ impl ForeignWriteGossip {
             return;
         }
         *dot_count += added_count;
-        if channel.progress.is_complete {
+        if channel.lifecycle.is_complete() {
             self.next_ms = now.monotonic_ms + INTERVAL_MS;
         }
         let boards = known.boards.difference(&self.sent_boards);

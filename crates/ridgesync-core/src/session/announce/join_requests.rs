@@ -25,6 +25,8 @@ pub struct JoinRequestGossip {
     /// The value of [`CacheKey::JoinRequestCursor`] at the first call, and its present one.
     initial_cursor: Option<Option<DeviceId>>,
     cursor: Option<DeviceId>,
+    /// The stream offset of the end of the requests that have followed the peer's `Synced`. The link can be cut before them.
+    late_offset: u64,
 }
 
 impl JoinRequestGossip {
@@ -74,7 +76,7 @@ impl JoinRequestGossip {
         if let Some(cursor) = initial_cursor {
             requests.sort_by_key(|request| request.device <= cursor);
         }
-        let mut last_device = self.cursor;
+        let (mut last_device, earlier_bytes) = (self.cursor, self.sent_bytes);
         for request in requests {
             let is_foreign = request.device != state.device;
             if is_foreign && initial_cursor.is_some() && self.sent_bytes > share_bytes {
@@ -87,6 +89,13 @@ impl JoinRequestGossip {
                 last_device = Some(request.device);
                 self.sent_bytes += (channel.output.len() - start_length) as u64;
             }
+        }
+        if peer.is_synced && self.cursor.is_some() && self.sent_bytes > earlier_bytes {
+            self.late_offset = channel.get_output_offset();
+            channel.send(Message::AckRequest(Vec::new()));
+        }
+        if channel.link.acked_bytes < self.late_offset {
+            return;
         }
         let cursor = last_device.filter(|_| self.sent_bytes > share_bytes);
         if std::mem::replace(&mut self.cursor, cursor) != cursor {

@@ -13,8 +13,9 @@ pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
+use super::serve::Serve;
 use super::sets::{Encoding, WireSet};
-use super::wire::{Inventory, Message, Push};
+use super::wire::{Frame, Inventory, Message};
 use super::work::{PendingWork, Work};
 use crate::state::Age;
 use crate::store::StoreError;
@@ -73,6 +74,8 @@ pub(super) struct Announce {
     /// The state up to which changes have been pushed, or have made an inventory due.
     checked_state: Option<CheckedState>,
     due: Option<Urgency>,
+    /// Since when an announcement has waited for the CPU.
+    queued_since_ms: Option<u64>,
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
     known_step_count: u64,
     pushes: Pushes,
@@ -83,28 +86,14 @@ pub(super) struct Announce {
 }
 
 impl Announce {
-    /// Sends what the peer needs before it plans a response on the active boards from the cut `from`. Returns false
-    /// if it has sent only a part of an upload, and must be called again.
-    pub fn prepare_request(
-        &mut self,
-        from: &DotSet,
-        inputs: &Inputs<'_>,
-        channel: &mut Channel,
-    ) -> Result<bool, StoreError> {
-        if self.sent_inventory.is_none()
-            && inputs.config.is_peer_archive
-            && !self.pushes.upload_early(from, inputs, channel)?
-        {
-            return Ok(false);
-        }
-        self.send_inventory(false, inputs, channel).map(|()| true)
+    pub fn has_sent_inventory(&self) -> bool {
+        self.sent_inventory.is_some()
     }
 
-    /// Tells the peer what has changed since the last call. While `is_serving_urgent`, the response may have the same
-    /// entries, or the causal past of new ones.
+    /// Tells the peer what has changed since the last call.
     pub fn poll_announcements(
         &mut self,
-        is_serving_urgent: bool,
+        serve: &mut Serve,
         inputs: &Inputs<'_>,
         peer: &mut Peer,
         channel: &mut Channel,
@@ -112,21 +101,19 @@ impl Announce {
         if self.sent_inventory.is_none() {
             self.send_inventory(false, inputs, channel)?;
         }
-        self.pushes.confirm_upload(inputs, channel);
         self.check_crew_boards(inputs, peer, channel);
         self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
-        if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
+        if serve.postpones_announcements() || (!inputs.config.is_live && channel.lifecycle.is_complete()) {
             return Ok(());
         }
-        let work = PendingWork { work: Work::Announcement, start_ms: self.last_inventory_ms as i64 };
         if self.checked_state.as_ref().is_some_and(|checked| !checked.view.is_same(inputs.view)) {
-            if !channel.permit.request_work(work) {
+            if !self.request_work(inputs, channel) {
                 return Ok(());
             }
             let previous =
                 self.checked_state.replace(CheckedState::new(inputs)).expect("it was compared above");
-            let urgency = self.announce_changes(&previous, inputs, peer, channel)?;
+            let urgency = self.announce_changes(&previous, serve, inputs, peer, channel)?;
             self.due = self.due.into_iter().chain(urgency).min();
         }
         let intervals_ms = if channel.link.is_uplink() { UPLINK_INTERVALS_MS } else { LOCAL_INTERVALS_MS };
@@ -142,7 +129,7 @@ impl Announce {
         };
         if interval_ms
             .is_some_and(|interval_ms| !channel.wait_until(self.last_inventory_ms + interval_ms, inputs.now))
-            && channel.permit.request_work(work)
+            && self.request_work(inputs, channel)
         {
             let has_news = self.due.take().is_some();
             self.last_inventory_ms = inputs.now.monotonic_ms;
@@ -208,13 +195,17 @@ impl Announce {
             deliveries.iter().filter(|delivery| matches!(delivery, Delivery::Cut(_))).count() as u64;
     }
 
-    pub fn receive_push(
-        &mut self,
-        push: &Push,
-        inputs: &Inputs<'_>,
-        channel: &mut Channel,
-    ) -> Result<(), DecodeError> {
-        self.pushes.receive_push(push, inputs, channel)
+    pub fn receive_push(&mut self, frame: &Frame, channel: &mut Channel) -> Result<(), DecodeError> {
+        self.pushes.receive_push(frame, channel)
+    }
+
+    /// Returns whether the host allows an announcement.
+    fn request_work(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let since_ms = self.queued_since_ms.unwrap_or(inputs.now.monotonic_ms);
+        let is_allowed =
+            channel.permit.request_work(PendingWork { work: Work::Announcement, start_ms: since_ms as i64 });
+        self.queued_since_ms = (!is_allowed).then_some(since_ms);
+        is_allowed
     }
 
     /// Starts a round on a live uplink if the crew has a further board. The peer pushes only those that a request has named.
@@ -225,7 +216,7 @@ impl Announce {
             let boards = BoardSet::union_all(members.into_iter().map(|member| member.peer_active));
             let previous = std::mem::replace(&mut self.crew_boards, boards.difference(&state.active));
             peer.news_count +=
-                u64::from(channel.progress.is_current && !self.crew_boards.is_subset(&previous));
+                u64::from(channel.lifecycle.is_current() && !self.crew_boards.is_subset(&previous));
         }
     }
 
@@ -259,9 +250,10 @@ impl Announce {
         peer.news_count += u64::from(self.pushes.is_any_held_back(inputs)?);
         let mut stored =
             received.filter_devices(|device| device == inputs.config.peer).intersection(&state.whole);
-        // An upload that precedes the peer's inventory is confirmed once, at its end.
+        // An upload is confirmed once, at its end.
         if state.is_archive
             && peer.inventory.is_some()
+            && !peer.is_uploading
             && !received.is_subset(&state.archived.difference(&state.visible))
         {
             self.send_inventory(false, inputs, channel)?;
@@ -277,13 +269,19 @@ impl Announce {
     fn announce_changes(
         &mut self,
         previous: &CheckedState,
+        serve: &mut Serve,
         inputs: &Inputs<'_>,
         peer: &Peer,
         channel: &mut Channel,
     ) -> Result<Option<Urgency>, StoreError> {
         let state = inputs.state;
-        let entries =
-            self.pushes.push_entries(&state.whole.difference(&previous.whole), inputs, peer, channel)?;
+        let entries = self.pushes.push_entries(
+            &state.whole.difference(&previous.whole),
+            serve,
+            inputs,
+            peer,
+            channel,
+        )?;
         // A step on other boards leaves the visible cut as it was, and can be what the peer waits for.
         let is_ahead =
             || !state.visible.is_subset(&peer.visible.union(&peer.known_dots.difference(&state.archived)));

@@ -174,7 +174,7 @@ impl NeighborGossip {
         // A relay that left with the earlier request would keep the entries that it has delivered.
         let received_count = channel.progress.entries_received;
         let has_received = std::mem::replace(&mut self.received_count, received_count) != received_count
-            && !channel.progress.is_complete;
+            && !channel.lifecycle.is_complete();
         let is_renewal_due = self.is_refilling
             && self.sent_refill.is_some_and(|(_, sent_ms)| {
                 has_received || !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now)

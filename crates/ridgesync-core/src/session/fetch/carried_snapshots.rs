@@ -9,7 +9,7 @@ use crate::{BoardSet, DotSet};
 /// Asks for the snapshots of the nearest open join requests that lack any, or have only outdated ones. `requested` has
 /// their boards by hop count, ascending.
 pub fn request_carried_snapshots(situation: &Situation<'_>, requested: &[BoardSet]) -> Option<Request> {
-    let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
+    let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
     let snapshots = &state.snapshots;
     let candidates = BoardSet::union_all(requested.iter().cloned());
     let candidates =
@@ -19,7 +19,15 @@ pub fn request_carried_snapshots(situation: &Situation<'_>, requested: &[BoardSe
     }
     let carried = candidates.intersection(snapshots.get_complete_boards());
     let replaceable = carried.difference(situation.refreshed_boards);
-    let outdated = state.find_outdated_snapshots(&replaceable);
+    // The peer's boards replace these for good, so they need not wait for the session's next refresh.
+    let recent_cut = state.find_recent_cut();
+    let shown = if config.is_peer_archive { carried.clone() } else { carried.intersection(&peer.active) };
+    let expired = snapshots
+        .group_by_cut(&shown)
+        .filter(|(cut, _)| !recent_cut.is_subset(cut) && recent_cut.is_subset(&peer.visible));
+    let outdated = state
+        .find_outdated_snapshots(&replaceable)
+        .union(&BoardSet::union_all(expired.map(|(_, boards)| boards)));
     let stranded = find_stranded_boards(situation, &carried).intersection(&replaceable);
     let missing = candidates.difference(&carried).union(&outdated).union(&stranded);
     // Rejected snapshots come last, so that a peer which rejects each one does not take every short window.

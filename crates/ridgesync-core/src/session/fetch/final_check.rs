@@ -33,7 +33,7 @@ impl FinalCheck {
         // Either side can have evicted the history between two snapshots while they arrived.
         let is_stale = self.check_count == 0 && inputs.state.has_begun_rebase();
         let is_due = Self::is_needed(inputs)
-            && !channel.progress.is_complete
+            && !channel.lifecycle.is_complete()
             && self.check_count < MAX_CHECK_COUNT
             && self.counts.take_if(|earlier| is_stale || *earlier != counts).is_some();
         self.check_count += u32::from(is_due);

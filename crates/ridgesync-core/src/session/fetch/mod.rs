@@ -1,10 +1,12 @@
 //! Asks the peer for what this device needs, and turns the responses into deliveries.
 //!
 //! All requests that do not depend on each other are open at once. The urgent streams and those of relay data each
-//! have their own rounds, so news on the active boards never waits for a long response of relay data.
+//! have their own rounds. A round that a long response keeps open repeats its more urgent requests whenever there is news.
 
+mod cancellation;
 mod carried_snapshots;
 mod crew;
+mod deferral;
 mod final_check;
 mod history_wait;
 mod needs;
@@ -16,11 +18,14 @@ mod requests;
 mod snapshots;
 mod steps;
 mod transfer;
+mod turns;
 mod unconfirmed_names;
 
 use std::collections::BTreeMap;
 
+use self::cancellation::{find_obsolete_boards, is_obsolete};
 pub(super) use self::crew::CrewRole;
+use self::deferral::Deferral;
 use self::final_check::FinalCheck;
 use self::history_wait::HistoryWait;
 use self::needs::{
@@ -32,21 +37,21 @@ use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
 use self::replacements::request_replacements;
 use self::requests::create_urgent_request;
+use self::turns::{TURN_CHECK_INTERVAL_MS, get_turn_kind, release_turn, take_turn};
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
-use super::wire::{CatchUp, Purpose, Request, Response, Stream};
+use super::hub::TurnKind;
+use super::streams::{CREW_BOARDS, CUSTODY, Priority, UPLOAD};
+use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
-
-/// On an uplink, a snapshot that a local peer may have is asked for after this long at the latest.
-const LOCAL_SNAPSHOT_TIMEOUT_MS: u64 = 3_000;
 
 /// A live session replaces a blocked snapshot again after the first of these intervals, and after four times as long
 /// each time, up to the second.
 const REFRESH_INTERVALS_MS: (u64, u64) = (10_000, 300_000);
 
-/// A session that may have lost its turn to another checks this often.
-const TURN_CHECK_INTERVAL_MS: u64 = 1_000;
+/// The streams that bring new entries, and so are asked for again when there is news.
+const RENEWED_STREAMS: [Stream; 3] = [ACTIVE, CREW_BOARDS, UNARCHIVED];
 
 #[derive(Default)]
 pub(super) struct Fetch {
@@ -56,8 +61,13 @@ pub(super) struct Fetch {
     rounds: [Option<Round>; 3],
     /// Whether a round of each kind has ever had nothing left to ask for.
     has_finished: [bool; 3],
-    /// While a round waits for its turn, when it next checks that it still has anything to ask for.
-    next_listing_ms: [Option<u64>; 3],
+    /// Whether a response has brought the active boards all that the peer could send.
+    has_caught_up: bool,
+    /// While a round waits for a turn, the stream that needs it, and when the round next checks that need.
+    awaited_turns: [Option<(Stream, u64)>; 3],
+    deferral: Deferral,
+    /// Whether the last listing of the urgent round has left out deferred boards.
+    is_deferring: bool,
     /// The peer's count of inventories with steps when it was last asked for the whole neighborhood.
     steps_count: u64,
     announced_scope: Option<BoardSet>,
@@ -76,6 +86,11 @@ impl Fetch {
         self.has_finished == [true; 3]
     }
 
+    /// Whether the active boards have had all that the peer could send.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up
+    }
+
     /// Whether this side may send `Synced`. A tablet's final check follows the archive's last request.
     pub fn is_synced(&self, inputs: &Inputs<'_>, peer: &Peer) -> bool {
         self.has_finished() && (peer.is_synced || !FinalCheck::is_needed(inputs))
@@ -88,6 +103,10 @@ impl Fetch {
     /// Whether any response other than those with names is open.
     pub fn is_awaiting_data(&self) -> bool {
         self.streams.keys().any(|stream| !matches!(*stream, NAMES | UNCONFIRMED_NAMES))
+    }
+
+    pub fn is_awaiting_class(&self, priority: Priority) -> bool {
+        self.streams.keys().any(|stream| stream.get_priority() == priority)
     }
 
     pub fn is_awaiting_urgent(&self) -> bool {
@@ -103,11 +122,17 @@ impl Fetch {
         })
     }
 
+    /// The open streams that have brought entries or slots, ascending.
+    pub fn list_started_streams(&self) -> impl Iterator<Item = Stream> {
+        self.streams.iter().filter(|(_, open)| open.has_data).map(|(stream, _)| *stream)
+    }
+
     /// What repairs and joins must wait for.
     pub fn describe_download(&self, is_archive: bool) -> Download {
-        let mut started = self.streams.iter().filter(|(_, open)| open.has_data).map(|(stream, _)| *stream);
-        match started.next() {
+        match self.list_started_streams().next() {
             Some(ACTIVE) => Download::ActiveBoards,
+            // The requested steps do not cover the boards that these streams would activate.
+            Some(SNAPSHOTS | GAPS) if self.streams.contains_key(&ACTIVE) => Download::ActiveBoards,
             Some(stream) if is_archive || stream.is_urgent() => Download::Other,
             _ => Download::Idle,
         }
@@ -147,14 +172,25 @@ impl Fetch {
         Ok(())
     }
 
-    /// Hands over what the receivers have buffered.
-    pub fn deliver_buffered(&mut self, channel: &mut Channel) {
+    /// Hands over what the receivers have buffered. The deliveries from `first_index` on are those of the present input.
+    pub fn deliver_buffered(&mut self, first_index: usize, channel: &mut Channel) {
         self.streams.values_mut().for_each(|open| open.deliver_buffered(&mut channel.deliveries));
+        for open in self.streams.values_mut().chain(self.ended.iter_mut().map(|(_, open)| open)) {
+            open.received.record_deliveries(&channel.deliveries[first_index..], &channel.received_dots);
+        }
+    }
+
+    /// Ends the peer's upload, so that the next response on `CUSTODY` has its entries.
+    pub fn reject_upload(&mut self, channel: &mut Channel) {
+        match self.streams.get_mut(&CUSTODY) {
+            Some(open) => open.cancel(CUSTODY, channel),
+            None => channel.send(Message::Cancel(UPLOAD)),
+        }
     }
 
     /// Whether the session may make urgent requests. If so, it holds the turn.
     pub fn take_urgent_turn(inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
-        take_turn(URGENT, inputs, channel)
+        take_turn(TurnKind::Active, inputs, channel)
     }
 
     /// Returns the requests that are due. The caller sends them.
@@ -170,7 +206,7 @@ impl Fetch {
                 self.unserved_dots = find_unserved_dots(&open, peer);
             }
         }
-        self.cancel_streams(inputs, crew, channel);
+        self.cancel_streams(inputs, (peer, crew), channel);
         if !self.refreshed_boards.is_empty() && !channel.wait_until(self.refresh_ms.0, inputs.now) {
             self.refreshed_boards = BoardSet::default();
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
@@ -181,16 +217,15 @@ impl Fetch {
         let mut requests = Vec::new();
         for index in [URGENT, RELAY, REPLACEMENT] {
             self.start_round(index, inputs, peer, channel);
+            self.renew_round(index, inputs, peer);
             if self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
                 requests.extend(self.list_requests(index, inputs, (peer, crew), channel));
             }
-            if self.is_idle(index) {
-                self.has_finished[index] = true;
-                inputs.hub.lock_scheduler().release_turn(inputs.hub.id, index, inputs.now.monotonic_ms);
-            }
+            self.has_finished[index] |= self.is_idle(index);
+            self.release_turns(index, inputs, channel);
         }
         if self.has_finished[URGENT] {
-            channel.progress.is_current = true;
+            self.has_caught_up = true;
             crew.finish_download(inputs);
         }
         if self.has_finished() && peer.is_synced && self.final_check.start_check(inputs, channel) {
@@ -224,7 +259,7 @@ impl Fetch {
     fn start_round(&mut self, index: usize, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
         let (state, is_idle) = (inputs.state, self.has_finished[index] && self.is_idle(index));
         // A meeting ends with its first rounds, or steady updates would keep it incomplete.
-        let may_continue = inputs.config.is_live || !channel.progress.is_complete && index == URGENT;
+        let may_continue = inputs.config.is_live || !channel.lifecycle.is_complete() && index == URGENT;
         let previous = self.rounds[index].as_ref();
         if previous.is_some() && !(is_idle && may_continue) {
             return;
@@ -238,8 +273,9 @@ impl Fetch {
             return;
         }
         let mut round = Round {
-            start_ms: inputs.now.monotonic_ms,
             news_count: peer.news_count,
+            renewed_news_count: peer.news_count,
+            renewed_demand: demand.clone(),
             demand,
             ..Round::default()
         };
@@ -260,6 +296,59 @@ impl Fetch {
         self.rounds[index] = Some(round);
     }
 
+    /// Lists the needs of a round again if they have changed while a long response, a turn or a deferral keeps it open.
+    ///
+    /// A response that has not begun does not count, so a short one is never overtaken, and the round ends.
+    fn renew_round(&mut self, index: usize, inputs: &Inputs<'_>, peer: &Peer) {
+        let waiting = self.awaited_turns[index]
+            .map(|(stream, _)| stream)
+            .into_iter()
+            .chain(self.is_deferring.then_some(SNAPSHOTS));
+        let last = self
+            .list_started_streams()
+            .chain(waiting)
+            .filter(|stream| get_round_index(*stream) == index)
+            .max();
+        let (Some(last), Some(round)) =
+            (last.filter(|last| *last != STREAMS[index][0]), &mut self.rounds[index])
+        else {
+            return;
+        };
+        let demand = Demand::new(inputs.state, index);
+        if (round.renewed_news_count, &round.renewed_demand) != (peer.news_count, &demand) {
+            (round.renewed_news_count, round.renewed_demand, round.is_listed) =
+                (peer.news_count, demand, false);
+        }
+        for stream in RENEWED_STREAMS {
+            // Stale boards take no steps.
+            let is_renewed = stream < last
+                && !self.streams.contains_key(&stream)
+                && round.asked.get(&stream).is_some_and(|asked| asked.news_count != peer.news_count)
+                && !(stream.is_urgent() && inputs.state.needs_rebase());
+            if is_renewed {
+                round.asked.remove(&stream);
+                round.asked.entry(GAPS).and_modify(|asked| asked.count = 1);
+                round.is_listed = false;
+                if stream.is_urgent() {
+                    round.served_boards = BoardSet::default();
+                }
+            }
+        }
+    }
+
+    /// Releases the turns of the round `index` that it neither uses nor waits for.
+    fn release_turns(&self, index: usize, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let awaited = self.awaited_turns[index].map(|(stream, _)| stream);
+        let mut kept: Vec<TurnKind> =
+            self.streams.keys().copied().chain(awaited).map(get_turn_kind).collect();
+        for kind in STREAMS[index].iter().copied().map(get_turn_kind) {
+            if !kept.contains(&kind) {
+                release_turn(kind, self.has_open_stream(index), inputs, channel);
+                kept.push(kind);
+            }
+        }
+    }
+
     fn list_requests(
         &mut self,
         index: usize,
@@ -268,13 +357,19 @@ impl Fetch {
         channel: &mut Channel,
     ) -> Vec<(Stream, Request)> {
         // Each change of the state polls every session, so those that wait for the turn must not list their needs each time.
-        let is_waiting = self.next_listing_ms[index].is_some_and(|ms| channel.wait_until(ms, inputs.now));
-        if is_waiting && !take_turn(index, inputs, channel) {
+        if let Some((stream, listing_ms)) = self.awaited_turns[index]
+            && channel.wait_until(listing_ms, inputs.now)
+            && !take_turn(get_turn_kind(stream), inputs, channel)
+        {
             return Vec::new();
         }
-        self.next_listing_ms[index] = None;
+        self.awaited_turns[index] = None;
         let followers = crew.list_followers(inputs);
-        let deferred_boards = self.list_deferred_boards(index, inputs, channel);
+        let mut deferred_boards = BoardSet::default();
+        if index == URGENT {
+            deferred_boards = self.deferral.poll_deferred_boards(inputs, channel);
+            self.is_deferring = !deferred_boards.is_empty();
+        }
         // The peer can limit what this device holds back only once a request has named its active boards.
         let has_named_boards = inputs.state.is_archive || self.announced_scope.is_some();
         let takes_relay_data =
@@ -309,15 +404,12 @@ impl Fetch {
             else {
                 continue;
             };
-            if !take_turn(index, inputs, channel) {
-                self.next_listing_ms[index] = Some(inputs.now.monotonic_ms + TURN_CHECK_INTERVAL_MS);
+            if !take_turn(get_turn_kind(stream), inputs, channel) {
+                self.awaited_turns[index] = Some((stream, inputs.now.monotonic_ms + TURN_CHECK_INTERVAL_MS));
                 return requests;
             }
-            self.open_stream(stream, &request, inputs);
+            self.open_stream(stream, &request, inputs, peer);
             requests.push((stream, request));
-        }
-        if is_waiting && !self.has_open_stream(index) {
-            inputs.hub.lock_scheduler().release_turn(inputs.hub.id, index, inputs.now.monotonic_ms);
         }
         // Most needs follow from the peer's inventory.
         let round = self.rounds[index].as_mut().expect("the caller has started the round");
@@ -326,26 +418,13 @@ impl Fetch {
         requests
     }
 
-    /// On an uplink, the needed boards that a local peer shows and has not been asked for.
-    fn list_deferred_boards(&self, index: usize, inputs: &Inputs<'_>, channel: &mut Channel) -> BoardSet {
-        let round = self.rounds[index].as_ref().filter(|_| index == URGENT && channel.link.is_uplink());
-        let Some(round) = round.filter(|round| !round.demand.needed_boards.is_empty()) else {
-            return BoardSet::default();
-        };
-        let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
-        let offered = members.iter().map(|member| member.peer_active.difference(&member.asked_boards));
-        let boards = offered
-            .fold(BoardSet::default(), |all, boards| all.union(&boards))
-            .intersection(&inputs.state.joining);
-        let is_waiting =
-            !boards.is_empty() && channel.wait_until(round.start_ms + LOCAL_SNAPSHOT_TIMEOUT_MS, inputs.now);
-        if is_waiting { boards } else { BoardSet::default() }
-    }
-
-    fn open_stream(&mut self, stream: Stream, request: &Request, inputs: &Inputs<'_>) {
+    fn open_stream(&mut self, stream: Stream, request: &Request, inputs: &Inputs<'_>, peer: &Peer) {
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
         let count = round.count_requests(stream) + 1;
-        round.asked.insert(stream, Asked { request: request.clone(), count, is_repeated: false });
+        round.asked.insert(
+            stream,
+            Asked { request: request.clone(), count, news_count: peer.news_count, is_repeated: false },
+        );
         let path = match request {
             Request::CatchUp(CatchUp { scope, purpose: Purpose::Active(active), .. }) => {
                 (self.announced_scope, round.is_check_due) = (Some(scope.set.clone()), false);
@@ -372,8 +451,13 @@ impl Fetch {
         self.streams.insert(stream, OpenStream::new(request.clone(), inputs.view.clone()));
     }
 
-    /// Cancels the streams that another session serves, and those that the link no longer carries.
-    fn cancel_streams(&mut self, inputs: &Inputs<'_>, crew: &CrewRole, channel: &mut Channel) {
+    /// Cancels the streams that are obsolete or that another session serves, and those that the link no longer carries.
+    fn cancel_streams(
+        &mut self,
+        inputs: &Inputs<'_>,
+        (peer, crew): (&Peer, &CrewRole),
+        channel: &mut Channel,
+    ) {
         let now_ms = inputs.now.monotonic_ms;
         for (stream, open) in self.streams.iter_mut().filter(|(_, open)| !open.outcome.is_cancelled) {
             let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.is_gateway();
@@ -385,14 +469,17 @@ impl Fetch {
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
             open.was_local = !channel.link.is_uplink();
-            if is_unwanted
-                || inputs.hub.lock_scheduler().has_lost_turn(inputs.hub.id, get_round_index(*stream), now_ms)
-            {
-                inputs.hub.count_path(ProtocolPath::StreamCancelled);
-                open.cancel(*stream, channel);
+            let kind = get_turn_kind(*stream);
+            if is_unwanted || inputs.hub.lock_scheduler().has_lost_turn(inputs.hub.id, kind, now_ms) {
                 // The turn is free, so that a repeated request waits for the other session.
-                inputs.hub.lock_scheduler().release_turn(inputs.hub.id, get_round_index(*stream), now_ms);
+                inputs.hub.lock_scheduler().release_turn(inputs.hub.id, kind, now_ms);
+            } else if is_obsolete(open, inputs.state, peer) {
+                open.outcome.is_obsolete = true;
+            } else {
+                continue;
             }
+            inputs.hub.count_path(ProtocolPath::StreamCancelled);
+            open.cancel(*stream, channel);
         }
     }
 
@@ -405,7 +492,7 @@ impl Fetch {
         channel: &mut Channel,
     ) {
         let (state, before) = (inputs.state, &open.view.0);
-        let Outcome { has_more, is_cancelled, is_stale, ref reached, .. } = open.outcome;
+        let Outcome { has_more, is_cancelled, is_obsolete, is_stale, ref reached, .. } = open.outcome;
         self.rounds.iter_mut().flatten().for_each(|round| round.is_listed = false);
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
         let has_new_data = match &open.request {
@@ -418,7 +505,7 @@ impl Fetch {
             _ => state.volatile.update_count != before.volatile.update_count,
         };
         let has_progress = has_new_data || state.whole != before.whole || state.visible != before.visible;
-        let is_continued = has_more == Some(true) && has_progress && !is_cancelled;
+        let is_continued = is_obsolete || (has_more == Some(true) && has_progress && !is_cancelled);
         let has_failed = match &open.request {
             _ if is_cancelled => true,
             Request::CatchUp(request) if stream == ACTIVE => {
@@ -431,8 +518,24 @@ impl Fetch {
             _ => false,
         };
         match (&open.request, reached) {
+            (Request::Snapshots(request), _) if is_obsolete => {
+                let remaining = request.boards.difference(&open.received.boards);
+                let obsolete = find_obsolete_boards(open, state, &remaining);
+                round.demand.remove_boards(&obsolete);
+                let needed = remaining.difference(&obsolete);
+                round.snapshot_boards = round.snapshot_boards.difference(&needed);
+                self.refreshed_boards = self.refreshed_boards.difference(&needed);
+            }
             (Request::Snapshots(request), _) if is_cancelled || is_continued => {
                 round.snapshot_boards = round.snapshot_boards.difference(&request.boards);
+            }
+            // A refresh that has brought nothing has cost nothing, so a relay repeats it in its next round.
+            (Request::Snapshots(request), _) if stream == CARRIED_SNAPSHOTS => {
+                let unserved = request
+                    .boards
+                    .difference(&open.received.boards)
+                    .difference(&state.list_needed_snapshots());
+                self.refreshed_boards = self.refreshed_boards.difference(&unserved);
             }
             (Request::CatchUp(_), Some((_, scope))) if !has_failed && stream != GAPS => {
                 round.served_boards = round.served_boards.union(scope);
@@ -448,7 +551,7 @@ impl Fetch {
         asked.is_repeated = is_continued || (has_failed && asked.count < MAX_REQUEST_COUNT);
         let is_repeated = asked.is_repeated;
         if stream == ACTIVE && !is_repeated && !state.needs_rebase() {
-            channel.progress.is_current = true;
+            self.has_caught_up = true;
             inputs.hub.lock_scheduler().is_dictionary_suspect = false;
         }
         // The meeting also brings the heads and the slices that these snapshots wait for.
@@ -467,16 +570,17 @@ impl Fetch {
             .as_ref()
             .filter(|round| self.is_idle(URGENT) && round.news_count == peer.news_count);
         let is_settled = round.is_some() && !self.streams.contains_key(&UNARCHIVED);
-        let has_asked = !inputs.state.is_gateway()
-            || self.rounds[RELAY].as_ref().is_some_and(|relay| {
-                let is_current =
-                    round.is_some_and(|round| round.demand.needed_boards == relay.demand.needed_boards);
-                is_current && relay.is_listed && !self.streams.contains_key(&CARRIED_SNAPSHOTS)
-            });
+        // A gateway takes snapshots from tablets as relay data.
+        let asking_round = match inputs.state.is_gateway() {
+            true => self.rounds[RELAY]
+                .as_ref()
+                .filter(|round| round.is_listed && !self.streams.contains_key(&CARRIED_SNAPSHOTS)),
+            false => self.rounds[URGENT].as_ref().filter(|_| self.is_idle(URGENT)),
+        };
         inputs.hub.update_link(|link| {
             link.is_settled = is_settled;
-            if let Some(round) = round.filter(|_| has_asked) {
-                link.asked_boards = round.demand.needed_boards.clone();
+            if let Some(round) = asking_round {
+                link.asked_boards = round.renewed_demand.needed_boards.clone();
             }
         });
     }
@@ -495,18 +599,4 @@ fn get_round_index(stream: Stream) -> usize {
         _ if stream.is_urgent() => URGENT,
         _ => RELAY,
     }
-}
-
-/// Whether the session has the turn `index`. If not, it is polled again when that may have changed.
-fn take_turn(index: usize, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
-    let now_ms = inputs.now.monotonic_ms;
-    let result = inputs.hub.lock_scheduler().request_turn(inputs.hub.id, index, now_ms);
-    match result {
-        Ok(true) => inputs.hub.count_path(ProtocolPath::TurnTakenOver),
-        Ok(false) => {}
-        Err(deadline_ms) => {
-            _ = channel.wait_until(deadline_ms.min(now_ms + TURN_CHECK_INTERVAL_MS), inputs.now)
-        }
-    }
-    result.is_ok()
 }

@@ -1,46 +1,16 @@
-//! What a device asks a peer for. Each need has a stream, whose number is its priority.
+//! What a device asks a peer for. Each need has a stream.
 
 use std::collections::BTreeMap;
 
 use crate::session::channel::{Inputs, Peer};
 use crate::session::hub::LinkState;
 use crate::session::link::Link;
-use crate::session::wire::{Request, Stream};
+pub use crate::session::streams::*;
+use crate::session::wire::Request;
 use crate::state::State;
 use crate::{BoardSet, DotSet};
 
-/// The steps or the state transfer on the active boards.
-pub const ACTIVE: Stream = Stream(0);
-/// Unarchived entries that must be held whole: on a tablet, those of the snapshots that replace its boards; on an
-/// archive, those that the peer shows.
-pub const CUSTODY: Stream = Stream(1);
-/// The snapshots that this device needs.
-pub const SNAPSHOTS: Stream = Stream(2);
-/// The slices that those snapshots lack.
-pub const GAPS: Stream = Stream(3);
-/// On an uplink, the boards of the tablets on this device's local links.
-pub const CREW_BOARDS: Stream = Stream(4);
-/// This device's own and pinned entries, which a restored disk lacks.
-pub const OWN_ENTRIES: Stream = Stream(5);
-
-/// The entries that an archive has lost. They come first, since it holds back all that follow them.
-pub const REFILL: Stream = Stream(16);
-pub const UNARCHIVED: Stream = Stream(17);
-/// The boards of the tablets that this device has met or heard of in the last days.
-pub const NEIGHBORHOOD: Stream = Stream(18);
-/// The snapshots that other devices ask for.
-pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
-pub const NAMES: Stream = Stream(21);
-/// The renames that a join by name must know of.
-pub const RENAMES: Stream = Stream(22);
-/// The snapshots that replace this device's defective boards. They follow all that any device waits for.
-pub const REPLACING_SNAPSHOTS: Stream = Stream::REPLACING_SNAPSHOTS;
-/// All other archived entries.
-pub const ARCHIVED: Stream = Stream(24);
-/// An archive's names of the boards whose name here is of unknown age.
-pub const UNCONFIRMED_NAMES: Stream = Stream(25);
-
-/// Indices of the rounds, and of their turns in the scheduler.
+/// Indices of the rounds.
 pub const URGENT: usize = 0;
 pub const RELAY: usize = 1;
 pub const REPLACEMENT: usize = 2;
@@ -59,10 +29,12 @@ pub const MAX_REQUEST_COUNT: u32 = 4;
 /// One pass through the needs of one row of [`STREAMS`].
 #[derive(Debug, Default)]
 pub struct Round {
-    pub start_ms: u64,
     /// What had caused the round: the peer's news, and this device's demand.
     pub news_count: u64,
     pub demand: Demand,
+    /// The same at its last renewal. See `Fetch::renew_round`.
+    pub renewed_news_count: u64,
+    pub renewed_demand: Demand,
     /// Whether the needs have been listed since the round's start and the end of its last response.
     pub is_listed: bool,
     /// Whether the meeting's final check needs a request on the active boards.
@@ -80,6 +52,8 @@ pub struct Round {
 pub struct Asked {
     pub request: Request,
     pub count: u32,
+    /// The peer's count of news at the last request.
+    pub news_count: u64,
     /// Whether the last response was incomplete, or could not be applied.
     pub is_repeated: bool,
 }
@@ -133,6 +107,12 @@ impl Demand {
             demand.refill_dots = state.neighborhood.collect_refill_dots(state.device);
         }
         demand
+    }
+
+    /// Makes a later need for snapshots of `boards` a change.
+    pub fn remove_boards(&mut self, boards: &BoardSet) {
+        self.needed_boards = self.needed_boards.difference(boards);
+        self.requested_boards = self.requested_boards.difference(boards);
     }
 }
 

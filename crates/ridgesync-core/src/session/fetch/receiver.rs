@@ -1,5 +1,6 @@
 //! One open request, and the state of its response.
 
+use super::cancellation::Received;
 use super::needs::UNCONFIRMED_NAMES;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
@@ -11,6 +12,7 @@ use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::{collect_name_stamps, decode_names};
+use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::state::StagingOptions;
 use crate::{BoardSet, Delivery, DotSet, MAX_BOARD_NAME_LENGTH, ProtocolPath, View};
@@ -23,6 +25,7 @@ pub struct OpenStream {
     whole_entries: EntryReader,
     /// Whether any entries or slots have arrived.
     pub has_data: bool,
+    pub received: Received,
     /// Whether the link was local at the last poll.
     pub was_local: bool,
     pub outcome: Outcome,
@@ -33,6 +36,8 @@ pub struct Outcome {
     /// Set by `End`.
     pub has_more: Option<bool>,
     pub is_cancelled: bool,
+    /// Whether the cause of that is `cancellation::is_obsolete`.
+    pub is_obsolete: bool,
     /// Whether the rest of the response is discarded, since a frame could not be decoded.
     is_undecodable: bool,
     pub is_stale: bool,
@@ -50,7 +55,16 @@ enum Receiver {
 impl OpenStream {
     pub fn new(request: Request, view: View) -> Self {
         let (receiver, whole_entries, outcome) = (Receiver::None, EntryReader::default(), Outcome::default());
-        Self { request, view, receiver, whole_entries, has_data: false, was_local: false, outcome }
+        Self {
+            request,
+            view,
+            receiver,
+            whole_entries,
+            has_data: false,
+            received: Received::default(),
+            was_local: false,
+            outcome,
+        }
     }
 
     /// The responses that are on their way are still used.
@@ -155,7 +169,7 @@ impl OpenStream {
                         previous.deliver_pieces(&mut deferred, &mut channel.deliveries);
                         deferred
                     }
-                    _ if stream == Stream::REPLACING_SNAPSHOTS => {
+                    _ if stream == REPLACING_SNAPSHOTS => {
                         DeferredPieces::new(state.collect_awaited_defective_snapshots())
                     }
                     _ => DeferredPieces::new(BoardSet::default()),

@@ -46,7 +46,12 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
             let lost = state.visible.difference(&state.archived).difference(&state.whole);
             request_entries(lost.intersection(&peer.inventory.as_ref()?.stored), u64::MAX)
         }
-        GAPS if has_snapshots => request_gaps(situation).filter(keep_if_new),
+        GAPS if has_snapshots => request_gaps(situation).filter(|request| {
+            // Another session can bring snapshots for as long as the round lasts.
+            let asked = BoardSet::union_all(round.gap_scopes.iter().cloned());
+            keep_if_new(request)
+                || matches!(request, Request::CatchUp(request) if !request.scope.is_subset(&asked))
+        }),
         // A gateway takes snapshots from tablets as relay data.
         SNAPSHOTS if !state.is_gateway() || situation.inputs.config.is_peer_archive => {
             request_own_boards(situation)
@@ -89,7 +94,15 @@ fn is_active_request_due(situation: &Situation<'_>) -> bool {
     let lacks_heads = !required.is_subset(&last.required) && !situation.is_open(SNAPSHOTS);
     // The peer announces only the boards of the last request.
     let was_partial = round.count_requests(ACTIVE) == 2 && !state.active.is_subset(scope);
-    round.is_due(ACTIVE) || was_partial || (lacks_heads && round.count_requests(ACTIVE) < MAX_REQUEST_COUNT)
+    // A board that has become active from a snapshot of an earlier meeting can be behind the peer.
+    let has_older_board = || {
+        !situation.is_open(SNAPSHOTS)
+            && !state.active.difference(scope).is_subset(&round.snapshot_boards)
+            && !situation.peer.visible.is_subset(&state.visible.union(&state.whole))
+    };
+    round.is_due(ACTIVE)
+        || was_partial
+        || ((lacks_heads || has_older_board()) && round.count_requests(ACTIVE) < MAX_REQUEST_COUNT)
 }
 
 /// The active boards on which the first response has left this device behind the peer, unless those are all. A peer sends
@@ -265,9 +278,10 @@ fn request_own_snapshots(situation: &Situation<'_>, boards: BoardSet) -> Option<
     if boards.is_empty() {
         return None;
     }
-    // A gateway asks first for the boards that a device waits for.
+    // A gateway asks first for the boards that a device waits for, and for their gaps.
     let requested = boards.intersection(&state.neighborhood.collect_requested_boards());
-    let boards = if state.is_gateway() && !requested.is_empty() { requested } else { boards };
+    let is_awaited = !requested.is_empty() || situation.is_open(GAPS);
+    let boards = if state.is_gateway() && is_awaited { requested } else { boards };
     // After a write-off a snapshot at the same cut differs from the board.
     let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.to_dots() };
     let byte_limit = if state.is_gateway() {

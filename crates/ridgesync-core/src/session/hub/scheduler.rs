@@ -1,6 +1,6 @@
 //! Decides which of a tablet's sessions downloads, so that nothing arrives twice.
 //!
-//! Sessions of one link class take turns, separately for urgent and for relay data. An archive has no rows here: each
+//! Sessions of one link class take turns, separately for each [`TurnKind`]. An archive has no rows here: each
 //! of its peers has other entries.
 
 use std::collections::BTreeMap;
@@ -45,8 +45,8 @@ pub struct LinkState {
     pub round_trip_ms: u64,
     /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
     pub is_peer_behind: bool,
-    /// For urgent data, for relay data and for verified snapshots.
-    pub turns: [Turn; 3],
+    /// By [`TurnKind`].
+    pub turns: [Turn; 5],
     /// On an uplink, this device's download.
     pub claim: Option<Claim>,
     /// On a local link: the peer's active boards and visible cut,
@@ -63,6 +63,16 @@ pub struct LinkState {
     pub seen_claim_number: u32,
     /// and whether this device has fetched what the peer has announced.
     pub is_settled: bool,
+}
+
+/// Each priority class has a turn, so that a long download from one peer delays no more urgent one from another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum TurnKind {
+    Active,
+    Join,
+    Undelivered,
+    Relay,
+    Replacement,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -124,10 +134,10 @@ impl Scheduler {
         }
     }
 
-    /// Gives session `id` the turn `index` if it is free, and returns whether another holder is silent. Otherwise
+    /// Gives session `id` the turn `kind` if it is free, and returns whether another holder is silent. Otherwise
     /// returns the time at which to ask again.
-    pub fn request_turn(&mut self, id: u64, index: usize, now_ms: u64) -> Result<bool, u64> {
-        let since_ms = match self.links.get(&id).map(|link| link.turns[index]) {
+    pub fn request_turn(&mut self, id: u64, kind: TurnKind, now_ms: u64) -> Result<bool, u64> {
+        let since_ms = match self.links.get(&id).map(|link| link.turns[kind as usize]) {
             None | Some(Turn::Holding(_)) => return Ok(false),
             Some(Turn::Waiting(since_ms, _)) => since_ms,
             Some(Turn::Idle) => now_ms,
@@ -140,22 +150,45 @@ impl Scheduler {
             _ => None,
         };
         let deadline_ms =
-            self.list_rivals(id, index).filter_map(get_deadline_ms).max().filter(|ms| now_ms < *ms);
-        let is_taken_over = self.list_rivals(id, index).any(|(_, turn)| matches!(turn, Turn::Holding(_)));
-        let turn = &mut self.links.get_mut(&id).expect("the link was found above").turns[index];
+            self.list_rivals(id, kind).filter_map(get_deadline_ms).max().filter(|ms| now_ms < *ms);
+        let is_taken_over = self.list_rivals(id, kind).any(|(_, turn)| matches!(turn, Turn::Holding(_)));
+        let turn = &mut self.links.get_mut(&id).expect("the link was found above").turns[kind as usize];
         *turn = if deadline_ms.is_some() { Turn::Waiting(since_ms, now_ms) } else { Turn::Holding(now_ms) };
         deadline_ms.map_or(Ok(is_taken_over), Err)
     }
 
-    pub fn release_turn(&mut self, id: u64, index: usize, now_ms: u64) {
-        if self.links.get(&id).is_some_and(|link| link.turns[index] != Turn::Idle) {
-            self.last_release_ms = now_ms;
-            self.update_link(id, |link| link.turns[index] = Turn::Idle);
+    /// The time since which session `id` has held the turn `kind`.
+    pub fn get_turn_start_ms(&self, id: u64, kind: TurnKind) -> Option<u64> {
+        if let Turn::Holding(start_ms) = self.links.get(&id)?.turns[kind as usize] {
+            Some(start_ms)
+        } else {
+            None
         }
     }
 
-    /// Whether session `id` holds the turn `index` together with another session that has been receiving for longer.
-    pub fn has_lost_turn(&self, id: u64, index: usize, now_ms: u64) -> bool {
+    /// The time at which all downloads from the local peers that show any of `boards` count as stalled.
+    pub fn find_local_stall_ms(&self, boards: &BoardSet) -> Option<u64> {
+        let holders = self
+            .links
+            .iter()
+            .filter(|(_, link)| !link.is_uplink && !link.peer_active.intersection(boards).is_empty());
+        let turns = holders.flat_map(|(id, link)| link.turns.map(|turn| (*id, turn)));
+        turns
+            .filter_map(|(id, turn)| {
+                if let Turn::Holding(start_ms) = turn { Some(self.get_stall_ms(id, start_ms)) } else { None }
+            })
+            .max()
+    }
+
+    pub fn release_turn(&mut self, id: u64, kind: TurnKind, now_ms: u64) {
+        if self.links.get(&id).is_some_and(|link| link.turns[kind as usize] != Turn::Idle) {
+            self.last_release_ms = now_ms;
+            self.update_link(id, |link| link.turns[kind as usize] = Turn::Idle);
+        }
+    }
+
+    /// Whether session `id` holds the turn `kind` together with another session that has been receiving for longer.
+    pub fn has_lost_turn(&self, id: u64, kind: TurnKind, now_ms: u64) -> bool {
         let rank_holder = |(id, turn): (u64, Turn)| {
             let (Turn::Holding(start_ms), (last_ms, streaming_since_ms)) = (turn, self.activity[&id]) else {
                 return None;
@@ -163,20 +196,25 @@ impl Scheduler {
             let is_streaming = last_ms > start_ms && now_ms < last_ms + STALL_MS;
             is_streaming.then_some((streaming_since_ms.max(start_ms), id))
         };
-        let own_rank = self.links.get(&id).and_then(|link| rank_holder((id, link.turns[index])));
+        let own_rank = self.links.get(&id).and_then(|link| rank_holder((id, link.turns[kind as usize])));
         own_rank
-            .is_some_and(|own| self.list_rivals(id, index).filter_map(rank_holder).any(|other| other < own))
+            .is_some_and(|own| self.list_rivals(id, kind).filter_map(rank_holder).any(|other| other < own))
     }
 
     /// Whether an earlier session on an uplink to an archive is working, so that session `id` needs no pushes.
     pub fn is_standby(&self, id: u64, now_ms: u64) -> bool {
         let is_archive_uplink = |link: &LinkState| link.is_uplink && link.is_peer_archive;
-        let is_stalled = |id, link: &LinkState| matches!(link.turns[0], Turn::Holding(ms) if now_ms >= self.get_stall_ms(id, ms));
+        let is_stalled = |id| {
+            [TurnKind::Active, TurnKind::Join].into_iter().any(|kind| {
+                self.get_turn_start_ms(id, kind)
+                    .is_some_and(|start_ms| now_ms >= self.get_stall_ms(id, start_ms))
+            })
+        };
         self.links.get(&id).is_some_and(is_archive_uplink)
             && self
                 .links
                 .range(..id)
-                .any(|(id, link)| is_archive_uplink(link) && !link.is_peer_behind && !is_stalled(*id, link))
+                .any(|(id, link)| is_archive_uplink(link) && !link.is_peer_behind && !is_stalled(*id))
     }
 
     /// This device's most advanced claim, with its number.
@@ -209,9 +247,9 @@ impl Scheduler {
         self.links.values().filter(|link| !link.is_uplink).count()
     }
 
-    /// The turn `index` of the other sessions of the same link class. A gateway's local peers have different data unless
+    /// The turn `kind` of the other sessions of the same link class. A gateway's local peers have different data unless
     /// they are crew mates, and a whole camp must not queue for one turn.
-    fn list_rivals(&self, id: u64, index: usize) -> impl Iterator<Item = (u64, Turn)> {
+    fn list_rivals(&self, id: u64, kind: TurnKind) -> impl Iterator<Item = (u64, Turn)> {
         let own = self.links.get(&id);
         let is_rival = move |link: &LinkState| {
             own.is_some_and(|own| {
@@ -220,7 +258,7 @@ impl Scheduler {
             })
         };
         let rivals = self.links.iter().filter(move |(other_id, link)| **other_id != id && is_rival(link));
-        rivals.map(move |(id, link)| (*id, link.turns[index]))
+        rivals.map(move |(id, link)| (*id, link.turns[kind as usize]))
     }
 
     fn get_stall_ms(&self, id: u64, start_ms: u64) -> u64 {
@@ -249,7 +287,7 @@ mod tests {
             let has_turn = [(0, 7), (1, 7), (2, 8)].map(|(id, board)| {
                 let peer_active = BoardSet::from_iter([BoardId(board)]);
                 scheduler.insert_link(id, LinkState { is_uplink, peer_active, ..LinkState::default() }, 0);
-                scheduler.request_turn(id, 1, 0).is_ok()
+                scheduler.request_turn(id, TurnKind::Relay, 0).is_ok()
             });
             assert_eq!(has_turn, expected, "is_gateway {is_gateway}, is_uplink {is_uplink}");
         }

@@ -1,6 +1,7 @@
 //! The class of a session's link, its window, and the timers that detect a silent peer.
 
 mod meter;
+mod probe;
 #[cfg(test)]
 mod tests;
 mod window;
@@ -10,12 +11,13 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use self::meter::{MIN_LOCAL_BYTES_PER_S, RateMeter};
+use self::probe::Probe;
 use self::window::{Sample, Window};
 use super::config::SessionConfig;
 
 /// The keep-alive interval while a request is open or the link is local, and that of an idle uplink.
 const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
-pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 30_000;
+pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 40_000;
 
 /// The shortest keep-alive interval, while a response is postponed.
 const POSTPONED_ACK_INTERVAL_MS: u64 = 1_000;
@@ -26,7 +28,7 @@ const SILENCE_MARGIN_MS: u64 = 90_000;
 /// A receiver acknowledges after this many bytes, which is less than the smallest window, and at the end of a response.
 pub const ACK_INTERVAL_BYTES: u64 = 3 << 10;
 
-/// The same during an urgent response on a link whose class is known, since no window limits that.
+/// The same during an urgent response on a link whose class is known. A sender whose window needs more asks for them.
 const URGENT_ACK_INTERVAL_BYTES: u64 = 32 << 10;
 
 /// The same on a local link, where the peer would measure the wait for an acknowledgement as a low rate. It is a few
@@ -42,12 +44,15 @@ const PROCESSING_ALLOWANCE_MS: u64 = 25;
 /// The bytes that the round trip of a TLS handshake carries, at least.
 const HANDSHAKE_LENGTH: u64 = 700;
 
+/// A round trip this short proves a high rate, and a longer one proves nothing.
+const MAX_FAST_HANDSHAKE_MS: u64 = HANDSHAKE_LENGTH * 1_000 / MIN_LOCAL_BYTES_PER_S;
+
 /// Most responses end before their link is measured, and until then get the compact encoding. That yields about 1 MB/s on
 /// a core, so among this many links it is slower than any local link.
 const MIN_CAMP_LINK_COUNT: usize = 8;
 
 /// The handshake alone takes longer than this on a link of 20 kB/s.
-const MAX_CAMP_ROUND_TRIP_MS: u64 = 30;
+pub const MAX_CAMP_ROUND_TRIP_MS: u64 = 30;
 
 /// From this window on, a local link is limited by CPU time rather than by bytes.
 const MIN_BULK_WINDOW_BYTES: u64 = 64 << 10;
@@ -82,6 +87,7 @@ pub struct Link {
     /// The number of this device's links that count as local.
     pub local_link_count: usize,
     meter: RateMeter,
+    probe: Probe,
     /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
     working_ms: u64,
     /// The sum of all that was added to `working_ms`.
@@ -117,15 +123,14 @@ struct TimedWrite {
 
 impl Link {
     pub fn new(config: &SessionConfig, is_archive: bool, now_ms: u64) -> Self {
-        // A short round trip proves a high rate, and a long one proves nothing.
-        let is_fast = HANDSHAKE_LENGTH * 1_000 >= MIN_LOCAL_BYTES_PER_S * config.round_trip_ms;
-        let presumed = is_archive != config.is_peer_archive && !is_fast;
+        let presumed = is_archive != config.is_peer_archive && config.round_trip_ms > MAX_FAST_HANDSHAKE_MS;
         let mut link = Self {
             declared: DeclaredClass::None,
             measured: None,
             presumed,
             local_link_count: 0,
             meter: RateMeter::default(),
+            probe: Probe::default(),
             working_ms: 0,
             total_working_ms: 0,
             is_limited_by_work: false,
@@ -192,9 +197,22 @@ impl Link {
         self.last_received_ms
     }
 
-    /// Whether relay data may be written.
-    pub fn is_window_open(&self) -> bool {
-        self.sent_bytes - self.acked_bytes < self.window.window_bytes
+    pub fn count_unacked_bytes(&self) -> u64 {
+        self.sent_bytes - self.acked_bytes
+    }
+
+    pub fn get_relay_window_bytes(&self) -> u64 {
+        self.window.window_bytes
+    }
+
+    pub fn get_urgent_window_bytes(&self) -> u64 {
+        self.window.get_urgent_window_bytes(self.is_uplink())
+    }
+
+    /// The probe of an idle uplink that is not declared.
+    pub fn get_probe(&mut self) -> Option<&mut Probe> {
+        let is_doubtful = self.declared == DeclaredClass::None && self.is_uplink();
+        (is_doubtful && self.busy_since_ms.is_none()).then_some(&mut self.probe)
     }
 
     /// The length of a bulk frame, or `None` if the link is slow enough to be worth the compact encoding.
@@ -281,6 +299,14 @@ impl Link {
     pub fn record_ack(&mut self, acked_bytes: u64, now_ms: u64) -> Option<bool> {
         let acked_bytes = acked_bytes.clamp(self.acked_bytes, self.sent_bytes);
         let new_bytes = acked_bytes - std::mem::replace(&mut self.acked_bytes, acked_bytes);
+        // Without a measurement, a probe only repeats the test of the handshake.
+        let max_round_trip_ms =
+            if self.measured.is_some() { MAX_CAMP_ROUND_TRIP_MS } else { MAX_FAST_HANDSHAKE_MS };
+        if self.probe.record_ack(acked_bytes, max_round_trip_ms, now_ms) && self.record_class(false) {
+            (self.meter, self.in_flight, self.window) =
+                (RateMeter::default(), VecDeque::new(), Window::new(false));
+            return Some(false);
+        }
         let first_sent_ms = self.in_flight.front()?.sent_ms;
         let acked_count = self.in_flight.partition_point(|write| write.end_offset <= acked_bytes);
         let last_write = self.in_flight.drain(..acked_count).next_back();

@@ -26,7 +26,7 @@ fn send_frames(
         busy_until_ms = busy_until_ms.max(*now_ms) + FRAME_LENGTH * 1_000 / bytes_per_s;
         let delay_ms = if has_loss && index % 12 == 0 { 2 * round_trip_ms } else { round_trip_ms };
         acks.push_back((link.sent_bytes, busy_until_ms + delay_ms));
-        while (!link.is_window_open() || index == frame_count)
+        while (link.count_unacked_bytes() >= link.get_relay_window_bytes() || index == frame_count)
             && let Some((offset, arrival_ms)) = acks.pop_front()
         {
             *now_ms = arrival_ms.max(*now_ms);

@@ -1,13 +1,16 @@
-//! Flow control, which keeps relay data out of the queues on the path.
+//! Flow control, which bounds the queues on the path.
 //!
-//! The window reacts to delay, so relay data also yields to other devices' catch-ups on a shared link. On a local
+//! The window of relay data reacts to delay, so relay data also yields to other devices' catch-ups on a shared link. On a local
 //! link it follows the delay itself. On an uplink it follows the highest recent delivery rate, because there a lost
 //! packet delays everything behind it as a queue would (journal/decisions/lossy-links.md).
 
 use std::collections::VecDeque;
 
-/// Data may wait in queues for this long, or for half a round trip if that is longer.
+/// Relay data may wait in queues for this long, or for half a round trip if that is longer.
 const TARGET_QUEUE_DELAY_MS: u64 = 300;
+
+/// Urgent responses may wait this long, or for a round trip. With one more frame, it is what a new edit waits behind them.
+const URGENT_QUEUE_DELAY_MS: u64 = 1_500;
 
 /// A delivery rate counts for this long, which spans the recovery from a lost packet.
 const RATE_LIFETIME_MS: u64 = 10_000;
@@ -17,9 +20,16 @@ const MAX_WINDOW_BYTES: u64 = 16 << 20;
 const INITIAL_UPLINK_WINDOW_BYTES: u64 = 16 << 10;
 const INITIAL_LOCAL_WINDOW_BYTES: u64 = 64 << 10;
 
+/// The first urgent window is that of a link of 20 kB/s with a round trip of 500 ms.
+const INITIAL_URGENT_WINDOW_BYTES: u64 = 40_000;
+
 #[derive(Debug)]
 pub struct Window {
+    /// The window of relay data.
     pub window_bytes: u64,
+    urgent_window_bytes: u64,
+    /// The sum of the acknowledged bytes of all samples.
+    sampled_bytes: u64,
     /// The times and values of the recent delivery rates that no later one exceeds, in bytes per second.
     peak_rates: VecDeque<(u64, u64)>,
 }
@@ -37,14 +47,30 @@ pub struct Sample {
 impl Window {
     pub fn new(is_uplink: bool) -> Self {
         let window_bytes = if is_uplink { INITIAL_UPLINK_WINDOW_BYTES } else { INITIAL_LOCAL_WINDOW_BYTES };
-        Self { window_bytes, peak_rates: VecDeque::new() }
+        Self {
+            window_bytes,
+            urgent_window_bytes: INITIAL_URGENT_WINDOW_BYTES,
+            sampled_bytes: 0,
+            peak_rates: VecDeque::new(),
+        }
+    }
+
+    pub fn get_urgent_window_bytes(&self, is_uplink: bool) -> u64 {
+        let min_bytes = if is_uplink { 2 * MIN_WINDOW_BYTES } else { INITIAL_LOCAL_WINDOW_BYTES };
+        self.urgent_window_bytes.clamp(min_bytes.max(self.window_bytes), MAX_WINDOW_BYTES)
     }
 
     pub fn record_sample(&mut self, sample: &Sample, is_uplink: bool, now_ms: u64) {
         let round_trip_ms = sample.min_round_trip_ms;
         let target_delay_ms = round_trip_ms + TARGET_QUEUE_DELAY_MS.max(round_trip_ms / 2);
+        let peak_rate = self.record_rate(sample.unacked_bytes * 1_000 / sample.delay_ms.max(1), now_ms);
+        self.sampled_bytes += sample.acked_bytes;
+        // The first writes of a flight understate the rate.
+        let min_bytes =
+            if self.sampled_bytes < INITIAL_URGENT_WINDOW_BYTES { INITIAL_URGENT_WINDOW_BYTES } else { 0 };
+        self.urgent_window_bytes =
+            min_bytes.max(peak_rate * (round_trip_ms + URGENT_QUEUE_DELAY_MS.max(round_trip_ms)) / 1_000);
         let window_bytes = if is_uplink {
-            let peak_rate = self.record_rate(sample.unacked_bytes * 1_000 / sample.delay_ms.max(1), now_ms);
             peak_rate * target_delay_ms / 1_000
         } else if sample.delay_ms <= target_delay_ms {
             self.window_bytes + sample.acked_bytes

@@ -92,6 +92,11 @@ impl EntrySource {
         }
     }
 
+    /// Sends the entries of each of `classes` in stamp order, before all others.
+    pub fn prepend_classes(&mut self, classes: Vec<DotSet>) {
+        classes.into_iter().rev().for_each(|class| self.classes.push_front((class, true)));
+    }
+
     /// Reads on until the batch has unsent entries, or the response is at its end.
     fn fill_batch(&mut self, store: &dyn StoreReader) -> Result<(), StoreError> {
         while self.sent_count == self.batch.len() && self.free_bytes > 0 && self.has_more() {

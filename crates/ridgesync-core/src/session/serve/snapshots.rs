@@ -13,6 +13,7 @@ use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
 use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
+use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
 use crate::state::{BoardSource, Defect, Origin, Piece, STORE_FORMAT_VERSION};
 use crate::store::{StoreError, StoreReader};
@@ -97,7 +98,7 @@ impl SnapshotSource {
             let is_unmarked = state.predates_format_5() && !state.is_archive;
             let defect =
                 state.replacements.get_defect(board, source).or(is_unmarked.then_some(Defect::Unverified));
-            if stream == Stream::REPLACING_SNAPSHOTS && defect.is_some() {
+            if stream == REPLACING_SNAPSHOTS && defect.is_some() {
                 continue;
             }
             if let Some(&resume_id) = resume_ids.get(&board) {

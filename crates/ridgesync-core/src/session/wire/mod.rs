@@ -9,6 +9,7 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use super::link::DeclaredClass;
+pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
 use crate::serialization::serialize;
 use crate::state::Age;
@@ -25,7 +26,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 34;
+const MESSAGE_KIND_COUNT: u64 = 35;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -62,7 +63,8 @@ pub(super) enum Message {
     ClaimSeen(u32),
     /// Whether the sender wants pushes and prompt inventories. It does at first.
     Subscribed(bool),
-    Push(Push),
+    /// New whole entries, outside any response. Compact pushes share an encoder.
+    Push(Frame),
     /// The sender has stored these entries of the receiver. They are in the plain encoding.
     Receipt(Vec<u8>),
     /// The sender has stored and applied all that it asked for.
@@ -102,6 +104,8 @@ pub(super) enum Message {
     DeviceNameRequest(Vec<DeviceId>),
     /// Answers a `DeviceNameRequest` with the names that the sender knows.
     DeviceNames(Vec<(DeviceId, String)>),
+    /// Asks for an `Ack` at once. The bytes are padding, which measures the link.
+    AckRequest(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -267,16 +271,6 @@ pub(super) enum Phase {
     Served,
 }
 
-/// New whole entries, outside any response. Consecutive compact pushes share an encoder.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Push {
-    pub frame: Frame,
-    /// Whether the next push starts with a new encoder.
-    pub ends_encoder: bool,
-    /// Whether the encoder names the receiver's slots by hashes. If that fails, the receiver skips the encoder's frames.
-    pub has_slot_hashes: bool,
-}
-
 /// Entries, or slots of a difference.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Frame {
@@ -290,20 +284,6 @@ impl Frame {
     pub fn as_bytes(&self) -> &[u8] {
         let (Self::Bulk(bytes) | Self::Compact(bytes)) = self;
         bytes
-    }
-}
-
-/// Names a request and its responses. A sender serves the open stream with the lowest number.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Stream(pub u8);
-
-impl Stream {
-    /// A sender omits the defective snapshots on it.
-    pub const REPLACING_SNAPSHOTS: Self = Self(23);
-
-    /// Whether users wait for it. The other streams are relay data, which is subject to the link's window.
-    pub fn is_urgent(self) -> bool {
-        self.0 < 16
     }
 }
 
@@ -417,6 +397,8 @@ pub(super) enum Response {
         has_more: bool,
     },
     Renames(Vec<(BoardId, Stamp, String)>),
+    /// Opens an upload whose encoder names the receiver's slots by hashes.
+    SlotHashes,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

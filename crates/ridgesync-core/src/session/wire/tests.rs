@@ -74,7 +74,7 @@ fn list_messages() -> Vec<Message> {
         ),
         Message::ClaimSeen(5),
         Message::Subscribed(true),
-        Message::Push(Push { frame: Frame::Compact(bytes()), ends_encoder: true, has_slot_hashes: false }),
+        Message::Push(Frame::Compact(bytes())),
         Message::Receipt(bytes()),
         Message::Synced,
         request(Request::Names(Some(refer(1)))),
@@ -170,6 +170,8 @@ fn list_messages() -> Vec<Message> {
         respond(Response::Renames(vec![(BoardId(7), Stamp(9), "A".to_owned())])),
         Message::DeviceNameRequest(vec![DeviceId(7)]),
         Message::DeviceNames(vec![(DeviceId(7), "A".to_owned())]),
+        Message::AckRequest(vec![0]),
+        respond(Response::SlotHashes),
     ]
 }
 

@@ -1,0 +1,383 @@
+//! One response, from its request to its last frame.
+
+use std::collections::VecDeque;
+
+use super::backlog::Backlog;
+use super::catch_up::plan_catch_up;
+use super::entries::{EntrySource, select_latest_entries};
+use super::repairs::{claim_early_share, find_owed_repairs};
+use super::shared_transfer::Membership;
+use super::short_chains::list_short_chains;
+use super::snapshots::{SnapshotSource, remove_cached_piece};
+use super::source::Source;
+use super::transfer::read_entries;
+use super::upload_wait::UploadWait;
+use crate::DotSet;
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::chunks::{choose_split_length, split_response};
+use crate::session::config::SessionError;
+use crate::session::frames::encode_bulk_entries;
+use crate::session::hub::Reservation;
+use crate::session::names::{encode_names, encode_renames};
+use crate::session::streams::UNARCHIVED;
+use crate::session::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
+use crate::session::work::{PendingWork, Work};
+use crate::store::StoreError;
+
+/// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
+const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
+
+/// A response of relay data that waits for memory checks this often.
+const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
+
+/// A request whose response another session is encoding checks this often.
+const SHARED_TRANSFER_INTERVAL_MS: u64 = 300;
+
+/// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
+const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
+
+/// No request overtakes one that has waited this much longer.
+const MAX_HEAD_START_MS: u64 = 20_000;
+
+#[derive(Default)]
+pub struct Reply {
+    /// Until it is planned.
+    request: Option<Request>,
+    /// See [`PendingWork::start_ms`].
+    pub start_ms: i64,
+    pub upload_wait: UploadWait,
+    /// The whole entries that it sends, which no other response repeats.
+    pub dots: DotSet,
+    /// Until it is planned, among the requests that the same state transfer could answer.
+    membership: Option<Membership>,
+    /// Whether it has been offered a share of an archive's repairs while it waits.
+    has_early_share: bool,
+    /// Until it has produced `End`.
+    source: Option<Box<dyn Source>>,
+    /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
+    /// links' rates limit how often an archive spends that CPU time.
+    reservation: Option<Reservation>,
+    queue: VecDeque<(Response, SentCounts)>,
+    /// The length of the frames in `queue`.
+    queued_length: usize,
+    /// Whether `queued_length` has reached its limit, and has not fallen to the lower one since.
+    is_queue_full: bool,
+    /// The cut that a response on the peer's active boards reaches.
+    pub active_cut: Option<DotSet>,
+    /// The content of a `RepairedCut` before the end of the response.
+    repaired_cut: Option<DotSet>,
+    /// Whether the response leaves out repairs on the peer's boards, and whether the previous one did.
+    defers_repairs: bool,
+    is_owed: bool,
+}
+
+/// What a queued response adds to the session's progress when it is written.
+#[derive(Default)]
+struct SentCounts {
+    entry_count: u64,
+    operation_length: u64,
+}
+
+impl Reply {
+    pub fn new(request: Request, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
+        let (state, mut membership, mut entry_count) = (inputs.state, None, 0);
+        let link_ms = match &request {
+            Request::CatchUp(request) => {
+                membership = Membership::join_group(inputs, request, peer, channel);
+                let share = (request.scope.len() as f64 / state.active.len().max(1) as f64).min(1.0);
+                entry_count = (state.archived.difference(&request.from).count_dots() as f64 * share) as u64;
+                entry_count * ASSUMED_LINK_MS.0 / 1_000
+            }
+            Request::Snapshots(request) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
+            _ => 0,
+        };
+        let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
+        let start_ms = since_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64;
+        let is_owed = !peer.owed_repairs.is_empty();
+        // The leading part of an upload precedes the first request.
+        let start_offset = if peer.is_uploading { 0 } else { channel.link.received_bytes };
+        let upload_wait = UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, entry_count };
+        Self { request: Some(request), start_ms, upload_wait, membership, is_owed, ..Self::default() }
+    }
+
+    /// A response without a request, which sends the whole entries `dots`.
+    pub fn from_source(source: Box<dyn Source>, dots: DotSet) -> Self {
+        Self { source: Some(source), dots, ..Self::default() }
+    }
+
+    pub fn is_planned(&self) -> bool {
+        self.request.is_none()
+    }
+
+    /// Whether `End` has been written.
+    pub fn has_ended(&self) -> bool {
+        self.is_planned() && self.source.is_none() && self.queue.is_empty()
+    }
+
+    /// The next response, if it is encoded.
+    pub fn peek_response(&self) -> Option<&Response> {
+        self.queue.front().map(|(response, _)| response)
+    }
+
+    /// Encodes until there is a next response.
+    pub fn fill_queue(
+        &mut self,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        while self.queue.is_empty() {
+            self.produce(inputs, peer, channel)?;
+        }
+        Ok(())
+    }
+
+    pub fn can_encode_ahead(&self) -> bool {
+        self.source.is_some() && !self.is_queue_full
+    }
+
+    pub fn encode_ahead(
+        &mut self,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        self.produce(inputs, peer, channel)?;
+        self.is_queue_full = self.queued_length >= ENCODE_AHEAD_LENGTHS.1;
+        Ok(())
+    }
+
+    /// Writes the next response. Returns whether that completes all that the request has asked for.
+    pub fn write_response(&mut self, stream: Stream, channel: &mut Channel) -> bool {
+        let (mut next, mut is_complete) = (self.queue.pop_front(), false);
+        while let Some((response, counts)) = next {
+            channel.progress.entries_sent += counts.entry_count;
+            channel.progress.operation_bytes_sent += counts.operation_length;
+            self.queued_length -= measure_frame(&response);
+            self.is_queue_full &= self.queued_length >= ENCODE_AHEAD_LENGTHS.0;
+            is_complete = matches!(response, Response::End { has_more: false });
+            channel.is_output_timed |= measure_frame(&response) > 0;
+            if let Some(cut) = self.repaired_cut.take_if(|_| matches!(response, Response::End { .. })) {
+                channel.send(Message::RepairedCut(cut.into()));
+            }
+            channel.send(Message::Response(stream, response));
+            // A step shares the write, and so the TLS record, of the entries that it makes visible.
+            next = self
+                .queue
+                .pop_front_if(|(response, _)| matches!(response, Response::Step(_) | Response::End { .. }));
+        }
+        is_complete
+    }
+
+    /// Uses the idle link of a long catch-up that waits for a planner to get an archive's repairs archived. Without
+    /// them, each tablet would write and upload the same repairs.
+    pub fn send_early_share(
+        &mut self,
+        stream: Stream,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        // A share can fill a short meeting, so the peer gets no further one until it shows the last. It would
+        // also displace a partial frame.
+        let shows_share = || inputs.state.select_own_dots(&peer.known_dots).is_subset(&peer.visible);
+        if inputs.state.is_archive
+            && self.membership.is_some()
+            && !std::mem::replace(&mut self.has_early_share, true)
+            && peer.partial_frames.is_empty()
+            && shows_share()
+        {
+            let entries = read_entries(inputs.store, &claim_early_share(inputs)?)?;
+            let mut entries = &entries[..];
+            while !entries.is_empty() {
+                let (entry_count, frame) = encode_bulk_entries(entries, usize::MAX, channel);
+                let parts = split_response(Response::Entries(frame), choose_split_length(None, false), &[]);
+                parts.into_iter().for_each(|part| channel.send(Message::Response(stream, part)));
+                entries = &entries[entry_count..];
+            }
+        }
+        Ok(())
+    }
+
+    pub fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> PendingWork {
+        let work = match &self.request {
+            _ if inputs.config.is_peer_archive => Work::Continuation,
+            _ if stream == UNARCHIVED && !inputs.state.is_archive => Work::Update,
+            _ if !stream.is_urgent() => Work::RelayData,
+            None => Work::Continuation,
+            Some(_) if self.is_owed => Work::Continuation,
+            Some(Request::CatchUp(request)) if is_peer_current => match &request.purpose {
+                // Snapshots that have been sent wait for these.
+                Purpose::Gaps => Work::Continuation,
+                Purpose::Active(active) if !active.required.is_empty() => Work::Continuation,
+                _ => Work::Update,
+            },
+            Some(_) => Work::CatchUp,
+        };
+        PendingWork { work, start_ms: self.start_ms }
+    }
+
+    /// Whether it is an unplanned catch-up from a cut with entries that this device does not show.
+    pub fn lacks_upload(&self, inputs: &Inputs<'_>) -> bool {
+        matches!(&self.request, Some(Request::CatchUp(request)) if !request.from.is_subset(&inputs.state.visible))
+    }
+
+    /// Lets the requests that share a transfer with it go on.
+    pub fn end_upload_wait(&mut self) {
+        self.membership.iter_mut().for_each(Membership::mark_uploaded);
+    }
+
+    /// Whether the request waits for the memory of other responses.
+    pub fn poll_memory(&self, stream: Stream, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let lacks_memory = !stream.is_urgent()
+            && matches!(self.request, Some(Request::CatchUp(_)))
+            && inputs.hub.get_planned_bytes().get_total() >= inputs.get_tuning().max_planned_bytes;
+        if lacks_memory {
+            channel.link.report_postponement(inputs.now.monotonic_ms);
+            channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
+        }
+        lacks_memory
+    }
+
+    /// Returns whether the response is planned. Other responses send the whole entries `excluded`.
+    pub fn plan(
+        &mut self,
+        (stream, excluded): (Stream, &DotSet),
+        inputs: &Inputs<'_>,
+        peer: &mut Peer,
+        channel: &mut Channel,
+    ) -> Result<bool, SessionError> {
+        let Some(request) = &self.request else { return Ok(true) };
+        let state = inputs.state;
+        // The peer can write on these boards once it has the response.
+        match request {
+            Request::Snapshots(Snapshots { boards, .. })
+            | Request::Names(Some(boards))
+            | Request::Renames(boards) => state.mark_shared(boards),
+            Request::Names(None) => state.mark_shared(&state.directory),
+            _ => {}
+        }
+        let select_repaired_cut = |cuts: [&DotSet; 2]| {
+            let is_expected = !inputs.config.is_peer_archive;
+            is_expected.then(|| state.select_repaired_cut(cuts, inputs.now.wall_s)).flatten()
+        };
+        match request {
+            Request::CatchUp(request) => {
+                let Some(planned) = plan_catch_up(
+                    *inputs,
+                    (request, self.membership.as_ref().map(|member| &member.group)),
+                    peer,
+                    channel,
+                )?
+                else {
+                    channel.link.report_postponement(inputs.now.monotonic_ms);
+                    channel.wait_until(inputs.now.monotonic_ms + SHARED_TRANSFER_INTERVAL_MS, inputs.now);
+                    return Ok(false);
+                };
+                // Entries were evicted during the planning. A newer view follows.
+                if inputs.store.get_removal_count() != state.volatile.removal_count {
+                    self.membership = None;
+                    return Ok(false);
+                }
+                if matches!(request.purpose, Purpose::Active(_)) {
+                    // Each deferral costs one further response, or a busy archive would never finish.
+                    if std::mem::take(&mut peer.owed_repairs).is_empty() {
+                        peer.owed_repairs = find_owed_repairs(inputs, &request.scope, &planned.cut)?;
+                        self.defers_repairs = !peer.owed_repairs.is_empty();
+                    }
+                    peer.visible = peer.visible.union(&planned.cut);
+                    self.repaired_cut =
+                        select_repaired_cut([&request.from, &planned.cut]).filter(|_| !self.defers_repairs);
+                    self.dots = planned.cut.difference(&request.from).difference(&state.archived);
+                    self.active_cut = Some(planned.cut);
+                    remove_cached_piece(inputs, peer, channel);
+                }
+                self.reservation = (!stream.is_urgent())
+                    .then(|| inputs.hub.get_planned_bytes().reserve_bytes(planned.source.count_bytes()));
+                self.source = Some(planned.source);
+                self.queue_responses(planned.opening, SentCounts::default());
+            }
+            Request::Snapshots(request) => {
+                self.repaired_cut =
+                    select_repaired_cut([&DotSet::new(), &state.visible]).filter(|_| stream.is_urgent());
+                self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
+            }
+            Request::Entries(request) => {
+                let mut dots = if request.is_exclusion {
+                    state.whole.difference(&request.dots).difference(&state.expired)
+                } else {
+                    state.whole.intersection(&request.dots).difference(excluded)
+                };
+                if !stream.is_urgent() {
+                    let unsent = dots.difference(&channel.sent_dots);
+                    dots = Backlog::new(*inputs, peer, request.backlog_limit).restrict_entries(unsent)?;
+                }
+                if request.is_exclusion {
+                    dots = select_latest_entries(dots, request.byte_limit, inputs.store)?;
+                }
+                let is_peer_archive = inputs.config.is_peer_archive;
+                let mut source = EntrySource::new(state, dots.clone(), request.byte_limit, is_peer_archive);
+                if is_peer_archive && channel.link.is_uplink() {
+                    source
+                        .prepend_classes(list_short_chains(&dots.difference(&state.archived), inputs.store)?);
+                }
+                self.source = Some(Box::new(source));
+                // A byte limit can end a response of relay data early.
+                self.dots = if stream.is_urgent() { dots } else { DotSet::new() };
+            }
+            Request::Renames(boards) => {
+                self.queue_responses(encode_renames(inputs, boards), SentCounts::default())
+            }
+            Request::Names(boards) => {
+                let known = peer.inventory.as_ref().and_then(|inventory| inventory.directory.as_ref());
+                let boards = match (boards, known) {
+                    (Some(boards), _) => state.directory.intersection(boards),
+                    (None, known) => {
+                        known.map_or(state.directory.clone(), |known| state.directory.difference(known))
+                    }
+                };
+                self.queue_responses(encode_names(inputs, &boards), SentCounts::default());
+            }
+        }
+        (self.request, self.membership) = (None, None);
+        Ok(true)
+    }
+
+    fn produce(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) -> Result<(), StoreError> {
+        let source = self.source.as_mut().expect("a reply without a source has End in its queue");
+        let max_length =
+            choose_split_length(channel.link.get_bulk_frame_length(), source.is_next_frame_resumable());
+        let before = channel.progress;
+        let mut responses = source.produce_responses(inputs.store, channel)?;
+        // The session can end before these responses are written.
+        let after = std::mem::replace(&mut channel.progress, before);
+        let mut counts = SentCounts {
+            entry_count: after.entries_sent - before.entries_sent,
+            operation_length: after.operation_bytes_sent - before.operation_bytes_sent,
+        };
+        if let Some(Response::End { has_more }) = responses.last_mut() {
+            *has_more |= self.defers_repairs;
+            self.source = None;
+        }
+        for response in responses {
+            let parts = split_response(response, max_length, &peer.partial_frames);
+            self.queue_responses(parts, std::mem::take(&mut counts));
+        }
+        Ok(())
+    }
+
+    /// The first of `responses` carries `counts`.
+    fn queue_responses(&mut self, responses: Vec<Response>, mut counts: SentCounts) {
+        self.queued_length += responses.iter().map(measure_frame).sum::<usize>();
+        self.queue.extend(responses.into_iter().map(|response| (response, std::mem::take(&mut counts))));
+    }
+}
+
+/// The length of the entries or slots in `response`.
+fn measure_frame(response: &Response) -> usize {
+    match response {
+        Response::Chunk(chunk) => chunk.bytes.len(),
+        Response::Names(bytes) => bytes.len(),
+        _ => response.get_frame().map_or(0, |frame| frame.as_bytes().len()),
+    }
+}
