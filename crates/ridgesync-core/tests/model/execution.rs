@@ -70,6 +70,7 @@ impl Execution {
             oracle: Oracle::default(),
             graph: CausalGraph::default(),
             elapsed_ms: 0,
+            flushed_views: None,
         };
         let mut execution = Self {
             random,

@@ -1,6 +1,7 @@
 //! Random executions of a small fleet, checked in every state against true happens-before.
 
 mod board_mirrors;
+mod combined;
 mod crews;
 mod execution;
 mod heads;
@@ -30,4 +31,9 @@ fn random_executions_with_write_offs_converge() {
 #[test]
 fn random_executions_with_rebuilds_from_the_board_mirror_keep_every_promise() {
     run_seeds(board_mirrors::run_execution);
+}
+
+#[test]
+fn random_executions_with_combined_triggers_keep_every_promise() {
+    run_seeds(combined::run_execution);
 }

@@ -1,8 +1,8 @@
 //! Devices and their interleaved connections. Every flushed state goes to the oracle.
 
 use ridgesync_core::{
-    Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig, Session, SessionConfig,
-    SessionError, Time,
+    Context, Delivery, DeviceId, Download, Hub, MemoryStore, Replica, ReplicaConfig, Session, SessionConfig,
+    SessionError, Time, View,
 };
 
 use crate::heads::CausalGraph;
@@ -28,6 +28,7 @@ pub struct Connection {
     in_flight: [Vec<u8>; 2],
 }
 
+#[derive(Default)]
 pub struct Network {
     pub label: String,
     pub devices: Vec<Device>,
@@ -35,6 +36,8 @@ pub struct Network {
     pub oracle: Oracle,
     pub graph: CausalGraph,
     pub elapsed_ms: u64,
+    /// If set, it collects each flushed view with its device, for another oracle than `oracle`.
+    pub flushed_views: Option<Vec<(usize, View)>>,
 }
 
 impl Network {
@@ -47,24 +50,20 @@ impl Network {
     /// Ingests and advances like a node, flushing and checking after each unit of work.
     pub fn ingest_and_advance(&mut self, index: usize, deliveries: Vec<Delivery>) {
         let now = self.get_time(index);
-        let device = &mut self.devices[index];
         for delivery in deliveries {
-            device.replica.ingest(delivery, now).unwrap();
+            self.devices[index].replica.ingest(delivery, now).unwrap();
         }
         loop {
-            let has_more = device.replica.advance(now).unwrap();
-            if !device.replica.flush().unwrap().is_empty() {
-                self.oracle.check_view(
-                    &device.replica.view(),
-                    &mut device.observed,
-                    &format!("{}, device {index}", self.label),
-                );
+            let has_more = self.devices[index].replica.advance(now).unwrap();
+            if !self.devices[index].replica.flush().unwrap().is_empty() {
+                self.check_view(index, "device");
             }
             if !has_more {
                 break;
             }
         }
-        if !self.oracle.is_order_lost {
+        if !self.oracle.is_order_lost && self.flushed_views.is_none() {
+            let device = &self.devices[index];
             self.graph.record_entries(device.config.device, &device.replica);
             self.graph.check_heads(&device.replica.view(), &format!("{}, device {index}", self.label));
         }
@@ -75,16 +74,30 @@ impl Network {
         let device = &mut self.devices[index];
         device.config.seed = device.config.seed.wrapping_add(1 << 20);
         (device.replica, device.hub) = (Replica::open(device.config, store).unwrap(), Hub::default());
-        self.oracle.check_view(
-            &device.replica.view(),
-            &mut device.observed,
-            &format!("{}, restart of {index}", self.label),
-        );
+        self.check_view(index, "restart of");
         self.ingest_and_advance(index, Vec::new());
+    }
+
+    fn check_view(&mut self, index: usize, context: &str) {
+        let device = &mut self.devices[index];
+        let (view, label) = (device.replica.view(), format!("{}, {context} {index}", self.label));
+        match &mut self.flushed_views {
+            Some(views) => views.push((index, view)),
+            None => self.oracle.check_view(&view, &mut device.observed, &label),
+        }
     }
 
     pub fn disconnect(&mut self, device: usize) {
         self.connections.retain(|connection| !connection.devices.contains(&device));
+    }
+
+    /// Ends both sessions of the last connection as a node does.
+    pub fn close_last_connection(&mut self) {
+        let devices = self.connections.pop().unwrap().devices;
+        for side in 0..2 {
+            let end = Delivery::Download(DeviceId(devices[1 - side] as u32), Download::Idle);
+            self.ingest_and_advance(devices[side], vec![end]);
+        }
     }
 
     pub fn connect(&mut self, devices: [usize; 2], relay: [bool; 2], round_trip_ms: u64) {
