@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use smallvec::SmallVec;
 
-use super::{CopyIndex, ItemWrite};
+use super::index::{CopyIndex, CopyWrite};
 use crate::entry::Exemption;
 use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
 use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
@@ -33,8 +33,10 @@ impl<'a> Exclusion<'a> {
         let collect_void_stamps = |operation: &SliceOperation<'_>| -> SmallVec<[Stamp; 2]> {
             let writes = self.list_copyable_writes(board, operation);
             writes
-                .filter(|(dot, _)| !entry.has_exemption(Exemption::new(*dot)))
-                .map(|(_, write)| write.stamp)
+                .filter(|write| {
+                    write.entry_stamp < entry.stamp && !entry.has_exemption(Exemption::new(write.dot))
+                })
+                .map(|write| write.item.stamp)
                 .collect()
         };
         if parse_slice(slice).all(|operation| collect_void_stamps(&operation).is_empty()) {
@@ -71,7 +73,7 @@ impl<'a> Exclusion<'a> {
         let mut dots = std::collections::BTreeSet::new();
         for (board, slice) in slices.iter().filter(|_| !self.dots.is_empty()) {
             for operation in parse_slice(slice) {
-                dots.extend(self.list_copyable_writes(*board, &operation).map(|(dot, _)| *dot));
+                dots.extend(self.list_copyable_writes(*board, &operation).map(|write| write.dot));
             }
         }
         dots.into_iter().map(Exemption::new)
@@ -82,15 +84,15 @@ impl<'a> Exclusion<'a> {
         !self.dots.is_empty() && self.list_writes(board, key).next().is_some()
     }
 
-    /// The greatest stamp with which an excluded copy brings the item of `key` to `board`.
-    pub fn find_arrival(self, board: BoardId, key: ItemKey<'_>) -> Option<Stamp> {
+    /// The greatest stamp with which an excluded copy brings the item of `key` to `board`, and the dot of that copy.
+    pub fn find_arrival(self, board: BoardId, key: ItemKey<'_>) -> Option<(Stamp, Dot)> {
         let arrivals =
-            self.list_writes(board, key).filter(|(_, write)| write.is_arrival && write.board == board);
-        arrivals.map(|(_, write)| write.stamp).max()
+            self.list_writes(board, key).filter(|write| write.item.is_arrival && write.item.board == board);
+        arrivals.map(|write| (write.item.stamp, write.dot)).max()
     }
 
-    fn list_writes(self, board: BoardId, key: ItemKey<'_>) -> impl Iterator<Item = &'a (Dot, ItemWrite)> {
-        self.index.list_writes(board, key).filter(move |(dot, _)| self.dots.contains(*dot))
+    fn list_writes(self, board: BoardId, key: ItemKey<'_>) -> impl Iterator<Item = &'a CopyWrite> {
+        self.index.list_writes(board, key).filter(move |write| self.dots.contains(write.dot))
     }
 
     /// The excluded writes that can have changed `operation`. An update takes nothing from its author's slot.
@@ -98,7 +100,7 @@ impl<'a> Exclusion<'a> {
         self,
         board: BoardId,
         operation: &SliceOperation<'_>,
-    ) -> impl Iterator<Item = &'a (Dot, ItemWrite)> {
+    ) -> impl Iterator<Item = &'a CopyWrite> {
         let key = (!matches!(operation.effect, Effect::Update { .. })).then(|| operation.key());
         key.into_iter().flat_map(move |key| self.list_writes(board, key))
     }

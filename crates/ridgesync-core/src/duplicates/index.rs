@@ -19,14 +19,22 @@ struct Rank {
     dot: Dot,
 }
 
+/// A write, with the dot and the stamp of its entry.
+#[derive(Debug)]
+pub(super) struct CopyWrite {
+    pub dot: Dot,
+    pub entry_stamp: Stamp,
+    pub item: ItemWrite,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct CopyIndex {
     /// The copies of each notice, ascending.
     groups: Vec<Vec<Rank>>,
     /// Two devices can describe one copy differently, if only one of them knows the births of its tasks.
     descriptions: BTreeMap<Dot, BTreeSet<RequestCopy>>,
-    writes_by_id: HashMap<Vec<u8>, Vec<(Dot, ItemWrite)>>,
-    writes_without_id: Vec<(Dot, ItemWrite)>,
+    writes_by_id: HashMap<Vec<u8>, Vec<CopyWrite>>,
+    writes_without_id: Vec<CopyWrite>,
     correction_hashes: HashSet<u64>,
 }
 
@@ -70,7 +78,7 @@ impl CopyIndex {
                 Some(id) => self.writes_by_id.entry(id.clone()).or_default(),
                 None => &mut self.writes_without_id,
             };
-            writes.push((dot, write.clone()));
+            writes.push(CopyWrite { dot, entry_stamp: copy.stamp, item: write.clone() });
         }
     }
 
@@ -136,14 +144,10 @@ impl CopyIndex {
         })
     }
 
-    /// The writes that may name the item of `key` on `board`, each with the dot of its copy.
-    pub(super) fn list_writes(
-        &self,
-        board: BoardId,
-        key: ItemKey<'_>,
-    ) -> impl Iterator<Item = &(Dot, ItemWrite)> {
+    /// The writes that may name the item of `key` on `board`.
+    pub(super) fn list_writes(&self, board: BoardId, key: ItemKey<'_>) -> impl Iterator<Item = &CopyWrite> {
         let writes = self.writes_by_id.get(key.id).into_iter().flatten().chain(&self.writes_without_id);
-        writes.filter(move |(_, write)| write.may_name_item(board, key))
+        writes.filter(move |write| write.item.may_name_item(board, key))
     }
 
     fn list_copies(&self, dots: &DotSet) -> impl Iterator<Item = &RequestCopy> {

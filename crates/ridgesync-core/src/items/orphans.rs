@@ -1,6 +1,6 @@
 //! Orphans: slots that the location keys of their item's other slots do not lead to, so that no repair joins them.
 //!
-//! A write-off leaves them if it removes a create or a move. A repair of release 0.4 can leave a deleted slot so.
+//! A create or a move leaves them if it is written off or void. A repair of release 0.4 can leave a deleted slot so.
 
 use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
@@ -13,7 +13,7 @@ use super::{
 use crate::{BoardId, Stamp};
 
 /// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
-const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
+pub(super) const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
 
 /// Calls `visit` with each slot of `boards` that has changed since `earlier`.
 pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: impl FnMut(BoardId, &Slot)) {

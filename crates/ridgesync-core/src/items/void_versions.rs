@@ -1,14 +1,16 @@
 //! What becomes of the operations that have followed a void entry. `duplicates` explains those.
 //!
-//! A move or a repair loses the versions that it has copied. An edit keeps its item, even if only that entry had overruled a delete.
+//! A move or a repair loses the versions that it has copied. An edit or a move keeps its item, even if only that entry
+//! had created it or overruled its delete.
 
+use super::orphans::SUBSTITUTE_CREATE_STAMP;
 use super::repair_scope::RepairScope;
 use super::reserved_names::Target;
 use super::{
     Address, BoardMap, Content, Effect, ItemKey, Location, LoggedOperation, Register, SliceOperation,
-    SlotData,
+    SlotData, StampedField, parse_slice,
 };
-use crate::{BoardId, Dot, Stamp};
+use crate::{BoardId, Dot, EntryRef, Stamp};
 
 impl SliceOperation<'_> {
     /// Removes the versions with `void_stamps` from this operation, which is on `board` in an entry with `entry_stamp`. The values
@@ -32,6 +34,12 @@ impl SliceOperation<'_> {
         | Effect::MoveIn { content, .. }
         | Effect::Repair { content, .. } = &mut self.effect
         {
+            // The minimum version of a location does not name the later key that it derives from. A device that still knows of one
+            // writes it again.
+            content.absent.retain(|field| {
+                Target::parse(field.name) != Some(Target::Location)
+                    || void_stamps.iter().all(|stamp| stamp.successor() < field.stamp)
+            });
             content.remove_void_versions(board, is_void);
         }
     }
@@ -46,9 +54,7 @@ impl Content<'_> {
             self.created = Stamp::ZERO;
         }
         for mut register in registers {
-            // The minimum version of a location is just above the key that it derives from.
-            let is_location = Target::parse(register.name) == Some(Target::Location);
-            if is_void(if is_location { register.stamp.predecessor() } else { register.stamp }) {
+            if is_void(register.stamp) {
                 let address = Address { stamp: Stamp::ZERO, ..register.address };
                 register = Register { stamp: Stamp::ZERO, address, value: None, ..register };
             } else if register.value.is_none() && is_void(register.address.stamp) {
@@ -103,4 +109,35 @@ pub(crate) fn build_undeletion<E>(
         }
     }
     Ok(None)
+}
+
+/// Whether clients have written to the item of `key` on `board`, although `boards` have no create of it from a client.
+pub(crate) fn lacks_create(boards: &BoardMap, (board, key): (BoardId, ItemKey<'_>)) -> bool {
+    let birth_board = key.birth.board().unwrap_or(board);
+    let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
+    boards.contains_key(&birth_board)
+        && scope.find_winner().is_some()
+        && scope.slots().iter().all(|(_, slot)| slot.content.created <= SUBSTITUTE_CREATE_STAMP)
+}
+
+/// The repair on `board` that gives such an item the missing fields with which the `void` entry brought it there. They lose to
+/// every write of a client.
+pub(crate) fn build_initial_values(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    void: EntryRef<'_>,
+) -> Option<Vec<u8>> {
+    let slot = boards.get(&board)?.get_slot_by_key(key)?.parse();
+    let (_, slice) = void.slices().find(|(other, _)| *other == board)?;
+    let values = match parse_slice(slice).find(|operation| operation.key() == key)?.effect {
+        Effect::Create { fields, .. } => Vec::from_iter(fields.iter().map(|field| (field.name, field.value))),
+        effect => effect.content()?.fields.iter().map(|field| (field.name, field.value)).collect(),
+    };
+    let missing =
+        values.into_iter().filter(|(name, _)| slot.content.get_stamp(name) < Some(SUBSTITUTE_CREATE_STAMP));
+    let fields =
+        missing.map(|(name, value)| StampedField::new(name, SUBSTITUTE_CREATE_STAMP, value)).collect();
+    let content =
+        Some(Content { fields, ..Content::default() }).filter(|content| !content.fields.is_empty())?;
+    Some(slot.encode_repair_with_keys(content, Default::default()))
 }

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_orphan_repair,
-    build_restoration, build_undeletion, build_value_restoration, can_identify_orphan, find_overruled_delete,
-    has_substituted_copy, is_orphan, may_have_unmarked_substitute, needs_restoration, parse_slice,
-    visit_changed_slots,
+    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_initial_values,
+    build_orphan_repair, build_restoration, build_undeletion, build_value_restoration, can_identify_orphan,
+    find_overruled_delete, has_substituted_copy, is_orphan, lacks_create, may_have_unmarked_substitute,
+    needs_restoration, parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time};
@@ -85,9 +85,9 @@ impl<S: Store> Replica<S> {
 
     /// Repairs the changed slots that are orphans, and queues those that need the log. Returns whether it wrote an entry.
     fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        let (boards, has_write_offs) = (self.state.boards.clone(), !self.state.applied_write_offs.is_empty());
+        let boards = self.state.boards.clone();
         let earlier = std::mem::replace(&mut self.restoration.examined_boards, boards.clone());
-        let mut orphans = Vec::new();
+        let (mut orphans, mut void_arrivals) = (Vec::new(), Vec::new());
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
             // The empty id is that of the board's properties.
@@ -97,8 +97,12 @@ impl<S: Store> Replica<S> {
             if slot.is_provisional(board) {
                 return;
             }
-            // A void copy leaves the same gaps as a written-off entry.
-            let has_write_offs = has_write_offs || self.state.get_exclusion().has_write(board, slot.key());
+            let has_write_offs = self.may_lack_operations((board, slot.key()));
+            if has_write_offs
+                && let Some((_, dot)) = self.state.get_exclusion().find_arrival(board, slot.key())
+            {
+                void_arrivals.push((get_slot_key(), dot));
+            }
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
@@ -129,12 +133,38 @@ impl<S: Store> Replica<S> {
         for (_, (id, birth, board)) in orphans {
             has_written |= self.repair_orphan((board, ItemKey { id: &id, birth }), now)?;
         }
+        for ((id, birth, board), dot) in void_arrivals {
+            has_written |= self.restore_initial_values((board, ItemKey { id: &id, birth }), dot, now)?;
+        }
         Ok(has_written)
+    }
+
+    /// Whether a written-off entry or a void copy may have written the item of `key` on `board`. Both leave the same gaps.
+    fn may_lack_operations(&self, (board, key): (BoardId, ItemKey<'_>)) -> bool {
+        !self.state.applied_write_offs.is_empty() || self.state.get_exclusion().has_write(board, key)
+    }
+
+    /// Gives the item of the slot `target` the values in the entry `void_dot`, if only a void copy has created it. Returns whether
+    /// it wrote an entry.
+    fn restore_initial_values(
+        &mut self,
+        target: (BoardId, ItemKey<'_>),
+        void_dot: Dot,
+        now: Time,
+    ) -> Result<bool, StoreError> {
+        let mut repair = None;
+        if lacks_create(&self.state.boards, target) {
+            self.store.scan_entries(&[void_dot.into()], &mut |void| {
+                repair = build_initial_values(&self.state.boards, target, void)
+            })?;
+        }
+        repair
+            .map_or(Ok(false), |slice| self.append_restoration(&mut [(target.0, slice)], now).map(|()| true))
     }
 
     /// Repairs the slot of `key` on `board` if it is still an orphan. Returns whether it wrote an entry.
     fn repair_orphan(&mut self, (board, key): (BoardId, ItemKey<'_>), now: Time) -> Result<bool, StoreError> {
-        let (boards, has_write_offs) = (&self.state.boards, !self.state.applied_write_offs.is_empty());
+        let (boards, has_write_offs) = (&self.state.boards, self.may_lack_operations((board, key)));
         let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
         let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
             return Ok(false);
@@ -219,7 +249,7 @@ impl<S: Store> Replica<S> {
         find_overruled_delete(
             &self.state.boards,
             target,
-            self.state.get_exclusion().find_arrival(board, key)?,
+            self.state.get_exclusion().find_arrival(board, key)?.0,
         )
     }
 

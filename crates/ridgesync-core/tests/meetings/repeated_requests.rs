@@ -207,7 +207,7 @@ fn a_void_delete_does_not_revive_a_task_that_was_deleted_before_the_retry() {
 }
 
 #[test]
-fn a_retried_delete_stays_with_a_retried_create() {
+fn a_moved_task_of_a_retried_replacement_stays_beside_that_of_the_first_commit() {
     let (mut fleet, backup) = create_fleet();
     let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
     commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
@@ -216,6 +216,8 @@ fn a_retried_delete_stays_with_a_retried_create() {
     commit_request(&mut fleet, TABLET, &requests[1], "1");
     let move_request = build_move(&fleet, 'X', 'Y');
     commit_request(&mut fleet, TABLET, &move_request, "move");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+    fleet.commit(MATE, build_delete(&fleet, 'X', "t"));
     assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
 }
 
@@ -533,11 +535,12 @@ fn the_item_of_a_retried_create_stays_only_with_its_edits() {
         commit_request(&mut fleet, TABLET, &request, "0");
         fleet.run_meeting(TABLET, MATE, true);
         if is_edited {
-            let note = build_set(&fleet, "new", "edited");
+            let note =
+                json!([{"op": "set", "board": fleet.boards[&'X'], "item": "new", "fields": {"note": 1}}]);
             commit_request(&mut fleet, MATE, &note, "note");
         }
         fleet.run_meeting(if is_edit_late { TABLET } else { MATE }, ARCHIVE, true);
-        assert_eq!(find_outcome(&mut fleet, "new"), is_edited.then(|| ('X', json!("edited"))));
+        assert_eq!(find_outcome(&mut fleet, "new"), is_edited.then(|| ('X', json!("open"))));
     }
 }
 

@@ -195,7 +195,7 @@ impl History {
                 );
             }
         }
-        for (key, ItemWrites { locations, fields, has_edit }) in writes {
+        for (key, ItemWrites { locations, fields, has_edit, has_create }) in writes {
             let (actual, expected) = (shown.get(&key), locations.last().and_then(|(_, board)| *board));
             // An edit can bring back an item that its author saw only because of a void entry.
             if expected.is_some() || !has_edit {
@@ -204,7 +204,11 @@ impl History {
             let Some((_, slot)) = actual else { continue };
             let values = slot.content.fields.iter().filter(|field| field.value != ValueRef::Null);
             let values = BTreeMap::from_iter(values.map(|field| (field.name, field.value)));
-            assert!(values.keys().eq(fields.keys()), "{key:?} has {values:?}, expected {fields:?}");
+            // An item that only a void entry has created also keeps the values of that entry.
+            assert!(
+                !has_create || values.keys().eq(fields.keys()),
+                "{key:?} has {values:?}, expected {fields:?}"
+            );
             for (name, versions) in fields {
                 let version = (versions.last().unwrap().0, values[name]);
                 assert!(
@@ -226,6 +230,7 @@ struct ItemWrites<'a> {
     locations: BTreeSet<(Stamp, Option<BoardId>)>,
     fields: BTreeMap<&'a [u8], BTreeSet<(Stamp, ValueRef<'a>)>>,
     has_edit: bool,
+    has_create: bool,
 }
 
 fn collect_writes(entries: &[Entry]) -> BTreeMap<ItemKey<'_>, ItemWrites<'_>> {
@@ -247,6 +252,7 @@ fn collect_writes(entries: &[Entry]) -> BTreeMap<ItemKey<'_>, ItemWrites<'_>> {
                     }
                     _ => {}
                 }
+                writes.has_create |= matches!(operation.effect, Effect::Create { .. });
                 match operation.effect {
                     Effect::Create { .. } | Effect::MoveIn { .. } => {
                         _ = writes.locations.insert((stamp, Some(board)))
