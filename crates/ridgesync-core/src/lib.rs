@@ -64,7 +64,9 @@ pub use session::{
     Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
 };
 pub use stamp::Stamp;
-pub use state::{Age, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION};
+pub use state::{
+    Age, DiskSpace, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION,
+};
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use tuning::Tuning;
 pub use varint::DecodeError;

@@ -6,6 +6,9 @@
 pub struct Tuning {
     /// A response that spans this many archived entries is long: it can take seconds on an uplink.
     pub min_long_span: u64,
+    /// An archive reads at most this many entries for a response that starts before the retention period. A requester that
+    /// is further behind takes snapshots.
+    pub max_aged_span: u64,
     /// The bytes of the first step of a response.
     pub first_step_length: usize,
     /// A state transfer must save about this many bits for each entry that it stands for.
@@ -48,6 +51,7 @@ impl Default for Tuning {
     fn default() -> Self {
         Self {
             min_long_span: 2_048,
+            max_aged_span: 10_000_000,
             first_step_length: 8 << 10,
             min_transfer_gain_bits: 8,
             max_transfer_length: 32 << 20,
@@ -78,6 +82,7 @@ impl Tuning {
         };
         Self {
             min_long_span: choose(0, [1, 8, default.min_long_span as usize]) as u64,
+            max_aged_span: choose(27, [0, default.max_aged_span as usize, 16]) as u64,
             first_step_length: choose(1, [1, 256, default.first_step_length]),
             min_transfer_gain_bits: choose(2, [2, 0, default.min_transfer_gain_bits.into()]) as u8,
             max_transfer_length: choose(3, [512, default.max_transfer_length, 4_096]),

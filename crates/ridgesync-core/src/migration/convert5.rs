@@ -64,6 +64,7 @@ pub(super) fn convert_state(
         counters: stored.counters.into(),
         added: AddedState {
             saved_format: added.saved_format,
+            trimmed_cut: Default::default(),
             refill_arrivals_s: added.refill_arrivals_s,
             unindexed_requests: Default::default(),
             join_times_s: added.join_times_s,

@@ -82,7 +82,7 @@ impl<S: Store> Replica<S> {
                 replica.downloads.has_served_join = false;
                 replica.publish_join_request(now)?;
                 replica.measure_cached_boards();
-                replica.drop_unneeded_snapshots()?;
+                replica.drop_unneeded_snapshots(now.wall_s)?;
             }
             Ok(has_worked || replica.update_gateway_boards(now)?)
         })
@@ -204,7 +204,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Drops staged snapshots that nobody is known to need or that exceed the budget, and retained ones that an archive covers.
-    fn drop_unneeded_snapshots(&mut self) -> Result<(), StoreError> {
+    fn drop_unneeded_snapshots(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let (state, snapshots) = (&self.state, &self.state.snapshots);
         if snapshots.origins.is_empty() {
             return Ok(());
@@ -218,12 +218,14 @@ impl<S: Store> Replica<S> {
         // The heads of an empty board are in every cut, though no archive may know of the board.
         let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
         // An archive creates an empty board from its name, which has had a retention period to spread.
-        let is_expired = |cut: &Cut| !state.expired.is_empty() && cut.is_subset(&state.expired);
+        let is_aged = |cut: &Cut| {
+            Some(state.find_aged_cut(wall_s)).is_some_and(|aged| !aged.is_empty() && cut.is_subset(&aged))
+        };
         let retained: BoardSet = snapshots
             .retained
             .iter()
             .filter(|(_, piece)| {
-                is_archived(&piece.heads) || (piece.heads.is_empty() && is_expired(snapshots.get_cut(piece)))
+                is_archived(&piece.heads) || (piece.heads.is_empty() && is_aged(snapshots.get_cut(piece)))
             })
             .map(|(board, _)| *board)
             .collect();

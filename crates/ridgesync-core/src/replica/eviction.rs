@@ -1,4 +1,4 @@
-//! Keeps the log within the retention period and the relay budget, expires cached values, and forgets
+//! Keeps the log within the relay budget, expires cached values, and forgets
 //! damaged entries.
 
 use std::ops::RangeBounds;
@@ -8,10 +8,7 @@ use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
 use crate::state::{Age, Event};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardSet, Cut, Delivery, Dot, DotSet, Stamp, Time};
-
-/// History expires in this many parts per retention period.
-const CHECKPOINTS_PER_RETENTION: u64 = 10;
+use crate::{BoardSet, Delivery, Dot, DotSet, Stamp, Time};
 
 /// A peer's cached values are kept this long after the last meeting.
 const CACHE_LIFETIME_S: u64 = 14 * 86_400;
@@ -23,27 +20,9 @@ impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
-            let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
+            let wall_s = now.wall_s;
             replica.maintain_refill_requests(replica.state.get_expiry_clock_s(wall_s))?;
-            let date_s = replica.state.get_checkpoint_date_s(wall_s);
-            let retention_checkpoints = &replica.state.retention_checkpoints;
-            if let Some(index) = retention_checkpoints
-                .iter()
-                .rposition(|(set_s, _)| replica.state.get_checkpoint_age_s(*set_s, wall_s) >= retention_s)
-            {
-                replica.expire_history(retention_checkpoints[index].1.clone())?;
-            }
-            replica
-                .state
-                .retention_checkpoints
-                .retain(|(set_s, _)| *set_s <= date_s.saturating_add(retention_s));
-            let is_recent =
-                |(set_s, _): &(u64, Cut)| set_s.abs_diff(date_s) < retention_s / CHECKPOINTS_PER_RETENTION;
-            if !replica.state.retention_checkpoints.last().is_some_and(is_recent)
-                && !replica.state.find_evictable().is_subset(&replica.state.expired)
-            {
-                replica.record(Event::RetentionCheckpointSet { wall_s })?;
-            }
+            replica.update_retention_checkpoints(wall_s)?;
             if replica.state.neighborhood.is_expiry_due(wall_s) {
                 replica.record(Event::NeighborhoodExpired { wall_s })?;
             }
@@ -51,20 +30,7 @@ impl<S: Store> Replica<S> {
             replica.remove_cached_values(replica.cache_cutoff_s..cutoff_s)?;
             replica.cache_cutoff_s = cutoff_s;
             replica.enforce_relay_budget()?;
-            // Old relay data makes room for new, but the latest period stays.
-            let state = &replica.state;
-            let oldest = state
-                .retention_checkpoints
-                .iter()
-                .rev()
-                .skip(1)
-                .map(|(_, cut)| cut)
-                .rfind(|cut| !cut.is_subset(&state.relay_floor));
-            if let Some(cut) =
-                oldest.filter(|_| state.count_spare_relay_bytes() == 0 && state.count_relay_bytes() > 0)
-            {
-                replica.trim_to_active_boards(&cut.clone())?;
-            }
+            replica.make_room_for_history(wall_s)?;
             replica.limit_backlog(now)?;
             replica.release_transient_state(wall_s);
             while replica.repair_slots(now)? {}
@@ -172,13 +138,19 @@ impl<S: Store> Replica<S> {
         Ok(foreign.into_iter().collect())
     }
 
-    /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
+    /// Evicts archived relay data until `needed_bytes` more fit in the budget: oldest first, and the neighborhood's last.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
         self.recount_foreign_bytes()?;
         if self.fits_relay_budget(needed_bytes) {
             return Ok(());
         }
-        for cut in self.state.list_eviction_cuts(self.state.find_evictable()) {
+        let cuts = self.state.list_eviction_cuts(self.state.find_evictable());
+        for cut in &cuts {
+            if !self.fits_relay_budget(needed_bytes) {
+                self.trim_to_neighborhood(cut)?;
+            }
+        }
+        for cut in cuts {
             if self.fits_relay_budget(needed_bytes) {
                 break;
             }
@@ -273,43 +245,6 @@ impl<S: Store> Replica<S> {
         let meetings = self.state.meetings.iter().filter(|(_, (met_s, _))| times_s.contains(met_s));
         let mut keys = meetings.flat_map(|(peer, _)| CacheKey::list_peer_keys(*peer));
         keys.try_for_each(|key| self.store.put_value(Table::Baselines, &key.to_bytes(), None))
-    }
-
-    fn expire_history(&mut self, cut: Cut) -> Result<(), StoreError> {
-        let state = &mut self.state;
-        state.expired = state.expired.join(&cut);
-        state.relay_floor = state.relay_floor.join(&cut);
-        state.retention_checkpoints.retain(|(_, checkpoint)| !checkpoint.is_subset(&state.expired));
-        state.known_cuts.retain(|known| !known.cut.is_subset(&state.expired));
-        if state.is_archive {
-            return self.write_save_point();
-        }
-        let removed = state.select_foreign_dots(&state.expired);
-        self.remove_entries(&removed)?;
-        self.finish_removal()
-    }
-
-    /// Keeps of the other devices' entries in `cut` only the slices on the active boards.
-    fn trim_to_active_boards(&mut self, cut: &Cut) -> Result<(), StoreError> {
-        let state = &self.state;
-        let removed = state.select_foreign_dots(cut);
-        // A gateway's boards count against the budget, and so does their history.
-        let covered = if state.is_gateway() {
-            DotSet::new()
-        } else {
-            removed.intersection(&state.find_covered(&state.active))
-        };
-        let (filter, mut kept) = (&state.volatile.active_filter, Vec::new());
-        self.store.scan_dots(&covered, &mut |entry| {
-            kept.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
-        })?;
-        self.remove_entries(&removed)?;
-        self.store.put_entries(&kept)?;
-        let state = &mut self.state;
-        state.coverage.insert(Scope::Only(state.active.clone()), &covered, &state.whole);
-        state.volatile.is_floor_trimmed |= state.relay_floor.is_subset(cut);
-        state.relay_floor = state.relay_floor.join(cut);
-        self.finish_removal()
     }
 
     pub(super) fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {

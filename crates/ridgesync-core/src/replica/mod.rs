@@ -25,6 +25,7 @@ mod replacement;
 mod reports;
 mod requests;
 mod restoration;
+mod retention;
 mod sharing;
 mod slot_expiry;
 mod snapshots;
@@ -59,7 +60,7 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
-    /// How long archived history is kept and served.
+    /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
     pub retention_s: u64,
     /// From this many transactions on, a catch-up may arrive as a state transfer: in fewer
     /// bytes, but without transaction ids. `None` always downloads each transaction.
@@ -69,8 +70,8 @@ pub struct ReplicaConfig {
 }
 
 impl ReplicaConfig {
-    /// 256 MiB.
-    pub const DEFAULT_RELAY_BUDGET_BYTES: u64 = 256 << 20;
+    /// 2 GiB.
+    pub const DEFAULT_RELAY_BUDGET_BYTES: u64 = 2 << 30;
     /// About 30 kB of transactions.
     pub const DEFAULT_MIN_COALESCED_COUNT: u32 = 4_096;
     /// Seven days.

@@ -215,6 +215,7 @@ fn recover_state(
 /// Sets the volatile fields that follow from `config`, `store` and the durable fields.
 pub(super) fn configure_state(state: &mut State, config: &ReplicaConfig, store: &impl Store) {
     state.volatile.relay_budget_bytes = config.relay_budget_bytes;
+    state.volatile.retention = crate::state::Retention::new(config.retention_s);
     state.volatile.min_coalesced_count = config.min_coalesced_count;
     state.volatile.tuning = config.tuning;
     state.volatile.removal_count = store.get_removal_count();

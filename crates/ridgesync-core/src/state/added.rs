@@ -38,6 +38,8 @@ pub(crate) struct AddedState {
     pub retention_clock: super::retention_clock::RetentionClock,
     /// The archived cut when a meeting first left this device behind, until it shows that cut.
     pub lag_cut: crate::Cut,
+    /// The history whose whole entries have been trimmed to the neighborhood. They are not requested again.
+    pub trimmed_cut: crate::Cut,
 }
 
 impl State {

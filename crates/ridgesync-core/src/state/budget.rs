@@ -197,6 +197,7 @@ impl State {
 
     /// The part of the relay budget that the least urgent relay data may still take.
     pub fn count_spare_relay_bytes(&self) -> u64 {
-        self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes())
+        let disk_bytes = self.volatile.retention.count_spare_disk_bytes(self.count_relay_bytes());
+        self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes()).min(disk_bytes)
     }
 }

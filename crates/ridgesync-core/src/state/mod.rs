@@ -19,6 +19,7 @@ mod repaired_cuts;
 mod replacements;
 mod reports;
 mod required_past;
+mod retention;
 mod retention_clock;
 mod second_copies;
 mod slice_batch;
@@ -55,6 +56,8 @@ pub(crate) use self::replacements::{BoardSource, Defect, Replacements};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub use self::required_past::RequiredPast;
+pub use self::retention::DiskSpace;
+pub(crate) use self::retention::Retention;
 pub(crate) use self::retention_clock::RetentionClock;
 pub(crate) use self::second_copies::CopyHolders;
 pub(crate) use self::snapshots::Snapshots;
@@ -172,6 +175,7 @@ pub(crate) struct Volatile {
     /// `boards` without the hidden ones, as of the last flush.
     pub client_boards: BoardMap,
     pub relay_budget_bytes: u64,
+    pub retention: Retention,
     /// The wall time of the last [`Replica::advance`](crate::Replica::advance).
     pub wall_s: Option<u64>,
     pub min_coalesced_count: Option<u32>,

@@ -238,6 +238,12 @@ impl Neighborhood {
         self.get_requested_boards().history.clone()
     }
 
+    /// Every board whose history this device carries for others.
+    pub fn collect_all_boards(&self) -> BoardSet {
+        let requested_boards = [self.collect_requested_boards(), self.collect_history_boards()];
+        BoardSet::union_all((0..3).map(|index| self.get_boards(index)).chain(requested_boards))
+    }
+
     /// The boards of which devices other than this one and `peer` need snapshots, by hop count, ascending.
     pub fn list_foreign_requests(&self, peer: DeviceId) -> Vec<BoardSet> {
         let mut by_hop_count = self.get_requested_boards().by_hop_count.clone();

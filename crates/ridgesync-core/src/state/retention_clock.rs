@@ -1,5 +1,5 @@
-//! Dates relay data by the later of the device's clock and the archives' clock, and expires it only once both have run
-//! for the retention period. So neither the correction of a slow clock nor a fast archive expires anything.
+//! Dates relay data by the later of the device's clock and the archives' clock, and counts it as aged only once both
+//! have run for the retention period. So neither the correction of a slow clock nor a fast archive ages anything.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};

@@ -35,6 +35,7 @@ impl State {
             &mut self.archive_expired,
             &mut self.added.cut_before_lowering,
             &mut self.added.lag_cut,
+            &mut self.added.trimmed_cut,
             &mut self.volatile.walked_cut,
         ]
         .into_iter()

@@ -73,17 +73,25 @@ impl DiskReader {
     }
 
     pub(crate) fn measure_usage(&self) -> Result<DatabaseUsage, StoreError> {
+        let (used_bytes, free_bytes) = self.measure_pages()?;
         self.with_connection(|connection| {
-            let free_bytes = get_free_length(connection)?;
             let measure = |table: Table| pairs::measure_table(connection, table as u8);
             let other_tables =
                 [Table::State, Table::Journal, Table::Requests, Table::Baselines, Table::RequestEntries];
             Ok(DatabaseUsage {
-                used_bytes: get_database_length(connection)?.saturating_sub(free_bytes),
+                used_bytes,
                 free_bytes,
                 board_bytes: measure(Table::Boards)?,
                 other_pair_bytes: other_tables.into_iter().map(measure).sum::<DiskResult<u64>>()?,
             })
+        })
+    }
+
+    /// The bytes of the database's used pages, and of its free ones.
+    pub(crate) fn measure_pages(&self) -> Result<(u64, u64), StoreError> {
+        self.with_connection(|connection| {
+            let free_bytes = get_free_length(connection)?;
+            Ok((get_database_length(connection)?.saturating_sub(free_bytes), free_bytes))
         })
     }
 

@@ -9,7 +9,7 @@ use crate::session::link::Link;
 use crate::session::peer_messages::collect_missing_dots;
 use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
-use crate::{DeviceId, ProtocolPath, ReplicaConfig};
+use crate::{DeviceId, ProtocolPath};
 
 /// A tablet leads after this long although a local peer has not confirmed its claim, or still has data for it.
 const CLAIM_TIMEOUT_MS: u64 = 500;
@@ -200,11 +200,12 @@ impl CrewRole {
     }
 }
 
-/// Whether crew mates may leave the relay data to this device. With less than the default budget it can lack room for
-/// what they would carry.
+/// With a smaller relay budget, a leader can lack room for what its crew mates would carry.
+const MIN_LEADER_BUDGET_BYTES: u64 = 256 << 20;
+
+/// Whether crew mates may leave the relay data to this device.
 fn can_relay_for_crew(inputs: &Inputs<'_>) -> bool {
-    inputs.is_relaying()
-        && inputs.state.volatile.relay_budget_bytes >= ReplicaConfig::DEFAULT_RELAY_BUDGET_BYTES
+    inputs.is_relaying() && inputs.state.volatile.relay_budget_bytes >= MIN_LEADER_BUDGET_BYTES
 }
 
 fn collect_crew(inputs: &Inputs<'_>) -> Crew {

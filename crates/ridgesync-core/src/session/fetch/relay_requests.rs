@@ -114,7 +114,8 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
     if is_history_metered(&situation.inputs, situation.link) {
         return None;
     }
-    let (excluded, byte_limit) = (state.whole.union(&state.relay_floor), state.count_spare_relay_bytes());
+    let excluded = state.whole.union(&state.relay_floor).union(&state.added.trimmed_cut);
+    let byte_limit = state.count_spare_relay_bytes();
     let is_useful = byte_limit > 0 && !inventory.archived.is_subset(&excluded);
     let entries = Entries {
         dots: excluded.into(),
@@ -133,11 +134,8 @@ fn select_neighborhood(situation: &Situation<'_>) -> Option<BoardSet> {
     if situation.open_streams.first().is_some_and(|open| open.is_urgent()) {
         return None;
     }
-    let neighborhood = &state.neighborhood;
-    let history_boards = neighborhood.collect_history_boards();
-    let requested_boards = [neighborhood.collect_requested_boards(), history_boards.clone()];
-    let boards =
-        BoardSet::union_all((0..3).map(|index| neighborhood.get_boards(index)).chain(requested_boards));
+    let (boards, history_boards) =
+        (state.neighborhood.collect_all_boards(), state.neighborhood.collect_history_boards());
     // A gateway that lacks the history before one board's snapshot must send a staler tablet snapshots of all its boards.
     if !link.is_uplink() || (state.is_gateway() && config.is_peer_archive) {
         return Some(boards.union(&state.active));

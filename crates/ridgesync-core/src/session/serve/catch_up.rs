@@ -37,12 +37,6 @@ pub fn plan_catch_up(
         Some((group, Some(result))) => Some((group, result)),
         None => None,
     };
-    let create_reply = |(source, header): (TransferSource, Transfer), mut opening: Vec<Response>, path| {
-        inputs.hub.count_path(path);
-        let cut = header.sets.cut.set.clone();
-        opening.push(Response::Transfer(header));
-        CatchUpReply { opening, source: Box::new(source), cut }
-    };
     // Only a member that encodes the group's transfer keeps the lock.
     let encoded = shared.as_ref().and_then(|(_, result)| (**result).clone().flatten());
     let shared = shared.filter(|(group, result)| result.is_none() && is_sharing_due(&inputs, group));
@@ -51,21 +45,43 @@ pub fn plan_catch_up(
     }
     let mut plan = Plan::new(inputs, request, peer)?;
     if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
-        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared)));
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
     } else if let Some(started) = TransferSource::resume(&plan, channel)? {
-        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferResumed)));
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferResumed, &inputs)));
     } else if let Some(started) = TransferSource::forward(&plan, channel)? {
-        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferForwarded)));
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferForwarded, &inputs)));
     }
     if let Some((group, mut result)) = shared {
         let encoded = result.insert(encode_transfer(&mut plan, group, channel)?.map(Arc::new));
         if let Some(started) =
             encoded.as_ref().map(|transfer| send_transfer(&plan, transfer)).transpose()?.flatten()
         {
-            return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared)));
+            return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
         }
         plan.repairs = Default::default();
     }
+    plan_own_reply(plan, peer, channel).map(Some)
+}
+
+fn create_reply(
+    (source, header): (TransferSource, Transfer),
+    mut opening: Vec<Response>,
+    path: ProtocolPath,
+    inputs: &Inputs<'_>,
+) -> CatchUpReply {
+    inputs.hub.count_path(path);
+    let cut = header.sets.cut.set.clone();
+    opening.push(Response::Transfer(header));
+    CatchUpReply { opening, source: Box::new(source), cut }
+}
+
+/// A response that is read from the log for this requester alone.
+fn plan_own_reply<'a>(
+    mut plan: Plan<'a>,
+    peer: &'a Peer,
+    channel: &Channel,
+) -> Result<CatchUpReply, SessionError> {
+    let inputs = plan.inputs;
     plan.choose_target(channel.link.is_uplink())?;
     let mut opening = Vec::from_iter(plan.lost_cut.take().map(|cut| Response::Stale(cut.into())));
     let (has_boards, archived) = (plan.has_boards(), &inputs.state.archived);
@@ -75,6 +91,11 @@ pub fn plan_catch_up(
         if min_count.is_some() { inputs.state.applied_write_offs.clone() } else { plan.collect_known() };
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
+    if plan.are_snapshots_shorter(&selection, min_count.is_some()) {
+        let mut plan = Plan::new(inputs, plan.request, peer)?;
+        plan.omit_aged_history();
+        return plan_own_reply(plan, peer, channel);
+    }
     let is_limited = limit_target(&mut plan, &selection);
     // A dictionary would need the entries above a limited target too.
     let uses_boards = !is_limited && plan.has_applied_unchanged(&selection);
@@ -87,14 +108,14 @@ pub fn plan_catch_up(
         && min_count.is_some_and(|count| selection.entries.len() >= count as usize)
         && let Some(started) = TransferSource::start(&plan, &mut selection, channel)?
     {
-        create_reply(started, opening, ProtocolPath::TransferStarted)
+        create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)
     } else {
         let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, channel)?;
         opening.push(Response::Steps(header));
         CatchUpReply { opening, source: Box::new(source), cut: plan.target }
     };
     reply.source = Box::new(CountedSource::new(reply.source, reservation, is_limited));
-    Ok(Some(reply))
+    Ok(reply)
 }
 
 /// The least number of entries for a state transfer, if the request and the link allow one. It saves bytes, and costs

@@ -39,6 +39,8 @@ pub struct Plan<'a> {
     pub owed_repairs: &'a DotSet,
     /// A cut whose history the requester lacks, and cannot get from this device.
     pub lost_cut: Option<DotSet>,
+    /// The history that the response leaves to snapshots.
+    pub omitted_cut: Cut,
 }
 
 /// The entries of a response, as far as the log is read for it.
@@ -77,6 +79,7 @@ impl<'a> Plan<'a> {
             repairs: RepairShare::default(),
             owed_repairs: &peer.owed_repairs,
             lost_cut: None,
+            omitted_cut: state.expired.clone(),
         };
         plan.choose_scope(peer)?;
         Ok(plan)
@@ -85,9 +88,17 @@ impl<'a> Plan<'a> {
     /// Sets `target` to the largest cut that this device covers and the requester needs.
     pub fn choose_target(&mut self, is_uplink: bool) -> Result<(), StoreError> {
         let Inputs { state, hub, .. } = self.inputs;
-        // An archive has all history, but past the retention period snapshots are smaller.
+        // Aged history is worth an uplink's bytes only to the device that asks for it.
+        let is_prefetch = matches!(self.request.purpose, Purpose::Neighborhood { .. });
+        if (is_uplink && is_prefetch)
+            || (state.is_archive
+                && state.archived.difference(&self.base).count_dots()
+                    > self.inputs.get_tuning().max_aged_span)
+        {
+            self.omit_aged_history();
+        }
         let prefers_snapshots =
-            state.is_archive && !self.scope.is_empty() && !state.expired.is_subset(&self.base);
+            state.is_archive && !self.scope.is_empty() && !self.omitted_cut.is_subset(&self.base);
         if self.active.is_some() && state.is_archive && !prefers_snapshots {
             let is_long = self.is_long();
             if is_long {
@@ -121,6 +132,33 @@ impl<'a> Plan<'a> {
         self.lost_cut =
             Some(self.find_lost_cut()).filter(|cut| !self.scope.is_empty() && !cut.is_subset(reached));
         Ok(())
+    }
+
+    /// Leaves the history before the retention period to snapshots. `choose_target` must follow.
+    pub fn omit_aged_history(&mut self) {
+        self.omitted_cut = self.inputs.state.find_aged_cut(self.inputs.now.wall_s);
+        if self.active.is_none() {
+            self.base = self.base.union(&self.omitted_cut);
+        }
+        self.target = self.base.clone();
+    }
+
+    /// Whether this archive's snapshots of the scope are shorter than `selection`, which starts before the retention
+    /// period. One state transfer has only the changed slots, so it is never longer than they are.
+    pub fn are_snapshots_shorter(&self, selection: &Selection, may_transfer: bool) -> bool {
+        let state = self.inputs.state;
+        if !state.is_archive
+            || self.active.is_none_or(|active| active.min_transfer_count.is_none())
+            || state.find_aged_cut(self.inputs.now.wall_s).is_subset(&self.base)
+        {
+            return false;
+        }
+        let entry_bytes: u64 =
+            selection.entries.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum();
+        let boards = self.scope.iter().filter_map(|board| state.boards.get(&board));
+        let is_one_transfer =
+            may_transfer && entry_bytes <= self.inputs.get_tuning().max_transfer_length as u64;
+        !is_one_transfer && boards.map(|slots| slots.count_bytes()).sum::<u64>() < entry_bytes
     }
 
     /// The cut that the response can reach from `base`, if the requester has the slices of `known`.
@@ -311,7 +349,7 @@ impl<'a> Plan<'a> {
         } else if state.is_archive
             || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
         {
-            state.expired.to_dots()
+            self.omitted_cut.to_dots()
         } else if self.scope.is_subset(&state.active) {
             state.find_evictable().to_dots()
         } else {

@@ -148,7 +148,7 @@ impl TransferSource {
             dependencies: DotSet::new(),
             repairs: Default::default(),
             lost_cut: None,
-            ..*plan
+            ..plan.clone()
         };
         let whole = sets.cut.difference(&sets.archived).difference(&sets.base).difference(&plan.peer_whole);
         if !plan.has_boards() || !sets.base.is_subset(&sets.cut) || !whole.is_subset(&state.whole) {

@@ -3,6 +3,7 @@
 //! It alternates between all waiting local writes, which share one flush, and one short unit of
 //! background work. So a commit waits for at most one unit, and commits cannot starve a catch-up.
 
+mod disk_space;
 mod failures;
 
 use std::collections::VecDeque;
@@ -357,6 +358,7 @@ impl EventLoop {
         }
         self.needs_advance = true;
         let now = self.clock.now();
+        self.report_disk_space()?;
         if is_compaction { self.replica().compact(now) } else { self.replica().maintain(now) }
     }
 
