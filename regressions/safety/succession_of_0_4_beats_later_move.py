@@ -1,5 +1,5 @@
 """Expected: of two concurrent moves the later wins (I8).
-Open: a device of 0.4.0 lets the earlier one win if it gives a task of 0.3.0 a birth, and an upgrade does not undo that.
+0.5.0: a device of 0.4.0 lets the earlier one win if it gives a task of 0.3.0 a birth, and an upgrade does not undo that.
 """
 
 import signal
@@ -28,6 +28,7 @@ alice.commit_operations(build_move(board_x, "1", board_z))
 set_persistent_clocks(fleet, 60)
 bob.commit_operations(build_move(board_x, "1", board_y))
 sync_through(alice, bob)
+upgrade_nodes(alice, bob)
 sync_through(archive, alice, bob)
 counts = [len(archive.read_items(board)) for board in boards]
 check_condition(counts == [0, 1, 0], f"the boards have {counts} copies, expected [0, 1, 0]")
