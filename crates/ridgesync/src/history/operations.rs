@@ -183,25 +183,35 @@ impl OperationList {
     }
 }
 
-/// The id of the item `key` on `board`, with its suffix if it has one there, or had one until it left.
-fn find_shown_id(view: &View, board: BoardId, key: ItemKey<'_>) -> String {
-    let has_suffix = || {
-        let slots = view.boards().get(&board)?;
-        let owner = slots.get_slot(key.id).filter(|owner| owner.key() != key)?;
-        let slot = slots.get_slot_by_key(key)?;
-        let find_arrival = |slot: &Slot| {
-            let data = slot.parse();
-            let arrival = data.locations.iter().find(|location| location.board == Some(board));
-            arrival.map_or(data.content.created, |location| location.stamp).resolve_import_time()
-        };
-        // A create's stamp is its author's wall time, so a reuse of the id can have the lower one.
-        let is_misdated = owner.key().birth.reuses_id_of(key.birth)
-            && owner.parse().content.created.resolve_import_time()
-                < slot.parse().content.created.resolve_import_time();
-        Some(slot.id().as_bytes() != key.id || (!is_misdated && find_arrival(owner) < find_arrival(slot)))
+/// The id under which the author of `operation` showed its item on `board`.
+///
+/// Releases before 0.6 did not record that. Their operations get the suffix, which names the birth, wherever the id alone could
+/// mean another item.
+fn find_shown_id(view: &View, board: BoardId, operation: &SliceOperation<'_>) -> String {
+    let has_suffix = operation
+        .facts
+        .map_or_else(|| is_id_ambiguous(view, board, operation.key()), |facts| facts.has_suffix);
+    let id = copy_text(operation.item);
+    if has_suffix { id + &operation.birth.format_suffix() } else { id }
+}
+
+/// Whether `board` does not show the item `key` under its id, and can have had it together with another item of that id. Items
+/// of one kind that were created there, and never came back, have followed each other.
+fn is_id_ambiguous(view: &View, board: BoardId, key: ItemKey<'_>) -> bool {
+    let Some(state) = view.boards().get(&board) else { return false };
+    if let Some(slot) = state.get_slot_by_key(key).filter(|slot| slot.is_located()) {
+        return slot.id().as_bytes() != key.id;
+    }
+    let is_in_sequence = |slot: &Slot| {
+        let data = slot.parse();
+        let has_returned =
+            || data.locations.iter().any(|key| key.board == Some(board) && key.stamp > data.content.created);
+        data.birth.with_generation(0) == key.birth.with_generation(0)
+            && data.birth.board().is_none_or(|first| first == board)
+            && !has_returned()
     };
-    let id = copy_text(key.id);
-    if has_suffix() == Some(true) { id + &key.birth.format_suffix() } else { id }
+    state.slots_with_id(key.id).any(|slot| slot.key() != key)
+        && !state.slots_with_id(key.id).all(is_in_sequence)
 }
 
 fn push_operations(
@@ -212,7 +222,9 @@ fn push_operations(
     operation: &SliceOperation<'_>,
     output: &mut OperationList,
 ) {
-    let item = || find_shown_id(view, board, operation.key());
+    // An author cannot create or move an item to a board that shows its id.
+    let is_arrival = matches!(operation.effect, Effect::Create { .. } | Effect::MoveIn { .. });
+    let item = || if is_arrival { copy_text(operation.item) } else { find_shown_id(view, board, operation) };
     let (mut written_fields, mut additions): (Vec<Field<'_>>, &[Amount<'_>]) = (Vec::new(), &[]);
     if let Effect::Create { deltas, .. } = &operation.effect {
         additions = deltas;
@@ -222,7 +234,7 @@ fn push_operations(
             let fields =
                 fields.iter().filter_map(|field| Some((copy_text(field.name), field.value.to_value()?)));
             let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();
-            Operation::Create { board, item: copy_text(operation.item), fields: fields.collect(), counters }
+            Operation::Create { board, item: item(), fields: fields.collect(), counters }
         }),
         Effect::Update { fields, deltas } => (written_fields, additions) = (fields.to_vec(), deltas),
         Effect::MoveOut { to, .. } => output.push_with(|| Operation::Move { board, item: item(), to: *to }),
@@ -230,7 +242,7 @@ fn push_operations(
             let source = linked_board.unwrap_or(board);
             output.push_with(|| Operation::Move {
                 board: source,
-                item: find_shown_id(view, source, operation.key()),
+                item: find_shown_id(view, source, operation),
                 to: board,
             });
             let fields = list_moved_fields(operation)
