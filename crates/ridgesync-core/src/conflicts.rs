@@ -99,7 +99,7 @@ impl<'a> ConflictRecord<'a> {
             Conflict::EditAfterClose { .. } if self.slot.is_located() => data.list_stamps().max(),
             // The winning key of a departed task also follows its moves between other boards.
             Conflict::EditAfterClose { .. } | Conflict::DuplicateId { .. } => {
-                data.locations.iter().find(|key| key.board == Some(self.board)).map(|key| key.stamp)
+                data.list_stored_keys().iter().find(|key| key.board == Some(self.board)).map(|key| key.stamp)
             }
         };
         stamp.unwrap_or_default()
@@ -127,7 +127,8 @@ impl<'a> ConflictRecord<'a> {
         let mut boards = vec![self.board];
         if matches!(self.conflict, Conflict::SupersededMove { .. }) {
             let data = self.slot.parse();
-            boards.extend(data.locations.iter().filter_map(|key| key.board).chain(data.birth.board()));
+            boards
+                .extend(data.list_stored_keys().iter().filter_map(|key| key.board).chain(data.birth.board()));
         }
         boards
     }

@@ -31,7 +31,11 @@ pub const TOO_LONG: DecodeError = DecodeError::Malformed("a string or an entry e
 #[inline]
 pub fn exceeds_limits(slot: &SlotData<'_>, length: usize) -> bool {
     length > MAX_MODELLED_LENGTH
-        || slot.content.fields.len() + slot.content.absent.len() + slot.counters.len() + slot.locations.len()
+        || slot.content.fields.len()
+            + slot.content.absent.len()
+            + slot.counters.len()
+            + slot.locations.len()
+            + slot.lost_moves.count_verdicts()
             > MAX_ELEMENT_COUNT
 }
 

@@ -72,8 +72,7 @@ impl BoardState {
     /// The slots as the part on `board` of a [`Difference`](super::Difference), which turns an empty board into this one.
     pub fn to_difference(&self, board: BoardId) -> Vec<u8> {
         let mut bytes = Vec::new();
-        for mut change in self.slots().map(Slot::parse) {
-            change.clear_unreported_flags();
+        for change in self.slots().map(Slot::parse) {
             SlotDifference { change, ..SlotDifference::default() }.write(board, &mut bytes);
         }
         bytes

@@ -12,8 +12,8 @@ use crate::{BoardId, Entry, Stamp};
 /// A board's slots are prefetched if it has at most this many for each operation.
 const MAX_PREFETCH_FACTOR: usize = 4;
 
-/// An operation with the stamp of its entry, or with `None` if that entry is later than the run.
-type StampedOperation<'a> = (Option<Stamp>, SliceOperation<'a>);
+/// An operation after whether its entry is in the run, and not later, and the stamp of that entry.
+type StampedOperation<'a> = (bool, Stamp, SliceOperation<'a>);
 
 /// The net effect of `entries`, which are in causal order, on those of their boards that `boards` has.
 ///
@@ -23,19 +23,19 @@ pub fn coalesce_entries<'a>(
     later_entries: impl IntoIterator<Item = &'a Entry>,
     boards: &BoardMap,
 ) -> Difference {
-    let entries = entries.into_iter().map(|entry| (Some(entry.stamp), entry));
+    let entries = entries.into_iter().map(|entry| (true, entry));
     let mut slices = Vec::new();
-    for (stamp, entry) in entries.chain(later_entries.into_iter().map(|entry| (None, entry))) {
-        slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, stamp, slice)));
+    for (is_in_run, entry) in entries.chain(later_entries.into_iter().map(|entry| (false, entry))) {
+        slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, is_in_run, entry.stamp, slice)));
     }
     slices.sort_by_key(|(board, ..)| *board);
     let (mut difference, mut operations, mut output) = (Difference::new(), Vec::new(), Vec::new());
     for slices in slices.chunk_by(|left, right| left.0 == right.0) {
-        let (board, stamp, _) = slices[0];
-        let Some(state) = boards.get(&board).filter(|_| stamp.is_some()) else { continue };
+        let (board, is_in_run, ..) = slices[0];
+        let Some(state) = boards.get(&board).filter(|_| is_in_run) else { continue };
         operations.clear();
-        for &(_, stamp, slice) in slices {
-            operations.extend(parse_slice(slice).map(|operation| (stamp, operation)));
+        for &(_, is_in_run, stamp, slice) in slices {
+            operations.extend(parse_slice(slice).map(|operation| (is_in_run, stamp, operation)));
         }
         output.clear();
         coalesce_board(board, state, &operations, &mut output);
@@ -59,9 +59,9 @@ fn coalesce_board(
         prefetch_slots(state);
     }
     let mut operations: Vec<_> = operations.iter().collect();
-    operations.sort_by_key(|(_, operation)| operation.key());
-    for operations in operations.chunk_by(|left, right| left.1.key() == right.1.key()) {
-        if let (Some(_), first) = operations[0] {
+    operations.sort_by_key(|(.., operation)| operation.key());
+    for operations in operations.chunk_by(|left, right| left.2.key() == right.2.key()) {
+        if let (true, _, first) = operations[0] {
             coalesce_slot(board, state.get_slot_by_key(first.key()), operations).write(board, output);
         }
     }
@@ -73,36 +73,38 @@ fn coalesce_slot<'a>(
     slot: Option<&Slot>,
     operations: &[&StampedOperation<'a>],
 ) -> SlotDifference<'a> {
-    let mut counted = operations.iter().filter(|(_, operation)| !operation.effect.is_addition());
+    let mut counted = operations.iter().filter(|(.., operation)| !operation.effect.is_addition());
     let mut base = slot.map(Slot::tallies).unwrap_or_default();
-    counted.clone().for_each(|(_, operation)| base.undo(&operation.effect));
+    counted.clone().for_each(|(.., operation)| base.undo(&operation.effect));
     let base_count = base.slice_count;
     let mut difference = SlotDifference { base_count, ..SlotDifference::default() };
     let change = &mut difference.change;
-    let first = &operations[0].1;
+    let first = &operations[0].2;
     (change.id, change.birth, change.tallies.slice_count) = (first.item, first.birth, base_count);
     let (mut is_stated, mut settled) = (false, SmallVec::<[Location; 2]>::new());
-    for (stamp, operation) in operations.iter().map_while(|(stamp, operation)| Some(((*stamp)?, operation))) {
+    // As a departure would name it.
+    let mut last_arrival = None;
+    for &&(_, stamp, ref operation) in operations.iter().take_while(|(is_in_run, ..)| *is_in_run) {
         match &operation.effect {
             Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_located(board),
             Effect::Repair { locations, .. } => {
                 is_stated = false;
-                settled.extend(
-                    Location::list_settled(locations).map(|key| Location { is_superseded: false, ..key }),
-                );
+                settled.extend(Location::list_settled(locations));
             }
-            effect => {
-                is_stated = operation.stated_count == Some(change.tallies.slice_count);
-                difference.has_stated_move |= is_stated;
-                difference.starts_with_departure |= change.locations.is_empty()
-                    && matches!(effect, Effect::MoveOut { .. } | Effect::Delete { .. });
-            }
+            _ => is_stated = operation.stated_count == Some(change.tallies.slice_count),
+        }
+        if operation.is_departure() {
+            difference.may_end_earlier_move |=
+                operation.facts.is_none_or(|facts| Some(facts.ended_move) != last_arrival);
+        } else if matches!(operation.effect, Effect::Create { .. } | Effect::MoveIn { .. }) {
+            last_arrival =
+                Some(if operation.is_move_to(board) { operation.get_stamp(stamp) } else { Stamp::ZERO });
         }
         change.apply(board, stamp, operation);
     }
     change.tallies.slice_count = change.tallies.slice_count.wrapping_sub(base_count);
     // Without later slices, the sender's own flag is exact.
-    if !change.locations.is_empty() && counted.all(|(stamp, _)| stamp.is_some()) {
+    if !change.locations.is_empty() && counted.all(|(is_in_run, ..)| *is_in_run) {
         is_stated = slot.is_some_and(|slot| !slot.is_due());
     }
     change.is_due = !is_stated;
@@ -115,9 +117,21 @@ fn coalesce_slot<'a>(
     }
     change.merge_locations(&settled);
     // A board's own key matters only while it wins, or if it has lost.
-    if !change.is_located(board) {
-        change.locations.retain(|key| key.board != Some(board) || key.has_lost());
+    if !change.is_located(board) && !change.lost_moves.has_verdict(board) {
+        change.locations.retain(|key| key.board != Some(board));
     }
-    change.clear_unreported_flags();
+    if let Some(slot) = slot.filter(|_| !change.locations.is_empty()) {
+        let later = operations.iter().filter(|(is_in_run, ..)| !is_in_run);
+        let is_later_move = |stamp| {
+            later.clone().any(|(_, entry_stamp, operation)| {
+                operation.is_move_to(board) && operation.get_stamp(*entry_stamp) == stamp
+            })
+        };
+        change.lost_moves.finish_run(
+            &slot.parse_lost_moves(),
+            last_arrival.filter(|_| later.clone().next().is_some()),
+            is_later_move,
+        );
+    }
     difference
 }

@@ -14,10 +14,8 @@ pub type Difference = Vec<(BoardId, Bytes)>;
 pub struct SlotDifference<'a> {
     /// The slot's slice count before the run. A slot with another count has slices that are concurrent with it.
     pub base_count: u64,
-    /// Whether a create, move or delete of the run is stated, which closes the earlier conflicts.
-    pub has_stated_move: bool,
-    /// Whether the first change of location is a move out or a delete, which conflicts with a hidden slot.
-    pub starts_with_departure: bool,
+    /// Whether a move out or a delete of the run may end a move that precedes the run.
+    pub may_end_earlier_move: bool,
     /// The result of applying the run to an empty slot. It keeps the settled location keys, so that they can be
     /// removed, and is due unless the run is known to leave the slot stated.
     pub change: SlotData<'a>,
@@ -26,7 +24,7 @@ pub struct SlotDifference<'a> {
 impl<'a> SlotDifference<'a> {
     /// Appends the encoding for a slot on `board`.
     pub fn write(&self, board: BoardId, output: &mut Vec<u8>) {
-        output.push(u8::from(self.has_stated_move) | u8::from(self.starts_with_departure) << 1);
+        output.push(u8::from(self.may_end_earlier_move) << 1);
         write_varint(output, self.base_count);
         self.change.write(board, output);
     }
@@ -42,8 +40,8 @@ impl<'a> SlotDifference<'a> {
     /// See [`SlotData::read_in_place`].
     #[inline]
     pub(crate) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
-        let flags = reader.read_byte()?;
-        (self.has_stated_move, self.starts_with_departure) = (flags & 1 != 0, flags & 2 != 0);
+        // Differences of releases before 0.6 can have the flag 1, which means nothing now.
+        self.may_end_earlier_move = reader.read_byte()? & 2 != 0;
         self.base_count = reader.read_varint()?;
         self.change.read_in_place(reader)
     }

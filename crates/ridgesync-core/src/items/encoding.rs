@@ -56,21 +56,22 @@ pub struct Location {
     pub stamp: Stamp,
     /// Whether a repair says that the operation lost to a concurrent one.
     pub is_superseded: bool,
-    /// Whether this device has seen it lose, and no repair says so yet. No repair or difference has this flag.
-    pub is_unreported: bool,
-    /// Whether a repair has reached the board, so that the key remains only for the conflict report.
+    /// Whether a repair says that a departure or a later move to its board has followed the operation, although it was marked.
+    pub is_retracted: bool,
+    /// Whether a repair has reached the board, so that slots remove the key. A slot's own keys have none of these flags.
     pub is_settled: bool,
 }
 
 impl Location {
-    /// A key that is neither superseded nor settled.
+    /// A key without flags.
     pub fn new(board: Option<BoardId>, stamp: Stamp) -> Self {
-        Self { board, stamp, is_superseded: false, is_unreported: false, is_settled: false }
+        Self { board, stamp, is_superseded: false, is_retracted: false, is_settled: false }
     }
 
-    /// Whether the operation is known to have lost to a concurrent one.
-    pub fn has_lost(&self) -> bool {
-        self.is_superseded || self.is_unreported
+    /// Whether a repair says whether the operation has lost.
+    #[inline]
+    pub fn has_verdict(&self) -> bool {
+        self.is_superseded || self.is_retracted
     }
 
     /// The address of the values that travel under this key. A delete has none.
@@ -191,7 +192,7 @@ impl Element<'_> for Location {
             u8::from(self.board.is_some())
                 | u8::from(self.is_superseded) << 1
                 | u8::from(self.is_settled) << 2
-                | u8::from(self.is_unreported) << 3,
+                | u8::from(self.is_retracted) << 4,
         );
         if let Some(board) = self.board {
             output.extend_from_slice(&board.0.to_le_bytes());
@@ -206,8 +207,9 @@ impl Element<'_> for Location {
         Ok(Self {
             board,
             stamp: read_stamp(reader, base)?,
-            is_superseded: flags & 2 != 0,
-            is_unreported: flags & 8 != 0,
+            is_superseded: flags & (2 | 16) == 2,
+            // Slots of release 0.5 can have the flag 8, which means nothing now.
+            is_retracted: flags & 16 != 0,
             is_settled: flags & 4 != 0,
         })
     }

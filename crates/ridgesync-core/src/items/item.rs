@@ -228,15 +228,8 @@ impl Slot {
             conflicts.push(Conflict::DuplicateId { item: get_id(), original: to_str(data.id).to_owned() });
         }
         let winner = data.location().and_then(|location| location.board);
-        for location in data.list_reported_keys(board) {
-            if let Some(to) = location.board.filter(|&to| Some(to) != winner) {
-                conflicts.push(Conflict::SupersededMove {
-                    item: get_id(),
-                    to,
-                    stamp: location.stamp,
-                    winner,
-                });
-            }
+        for (to, stamp) in data.lost_moves.list_marks().filter(|(to, _)| Some(*to) != winner) {
+            conflicts.push(Conflict::SupersededMove { item: get_id(), to, stamp, winner });
         }
         for counter in data.counters.iter().filter(|counter| winner == Some(board) && counter.value() < 0) {
             let (counter, value) = (to_str(counter.name).to_owned(), counter.value());

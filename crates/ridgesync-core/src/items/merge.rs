@@ -17,43 +17,28 @@ impl<'a> SlotData<'a> {
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
         let stamp = operation.get_stamp(stamp);
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
+        let previous = (board, self.get_previous_keys(board));
         self.tallies.apply(&operation.effect);
         if let Effect::MoveIn { content } = &operation.effect {
             self.mark_merge(board, operation.incarnation, content);
         }
         let has_new_value = self.merge_values(board, stamp, operation);
         is_stated = is_stated && self.is_plausible(board, stamp, &operation.effect);
+        let mut relocate = |target, stamp| {
+            self.merge_locations(&[Location::new(target, stamp)])
+                | self.record_moves(previous, (operation, stamp), is_stated)
+        };
         let has_location_changed = match &operation.effect {
             Effect::Update { .. } => false,
-            Effect::Create { .. } => self.relocate(board, Some(board), stamp, is_stated),
-            Effect::MoveIn { .. } => {
-                let has_changed = self.relocate(board, Some(board), stamp, is_stated);
-                // Slices arrive in causal order, so the winner's author had not seen this move.
-                if !self.is_located(board) {
-                    self.flag_unreported(Location::new(Some(board), stamp));
-                }
-                has_changed
-            }
-            Effect::MoveOut { to, .. } => self.relocate(board, Some(*to), stamp, is_stated),
-            Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
+            Effect::Create { .. } | Effect::MoveIn { .. } => relocate(Some(board), stamp),
+            Effect::MoveOut { to, .. } => relocate(Some(*to), stamp),
+            Effect::Delete { .. } => relocate(None, stamp),
             Effect::Repair { locations, .. } if operation.effect.is_delete() => {
-                self.relocate(board, None, locations[0].stamp, is_stated)
+                relocate(None, locations[0].stamp)
             }
             Effect::Repair { content, locations } => {
-                // A settled mark has a slice on its board. Releases before 0.5 write none, and also repeat old marks without
-                // such a slice, although a later move may have taken the task back there.
-                let mut unreached_keys = self.locations.clone();
-                unreached_keys.retain(|key| {
-                    locations.iter().any(|mark| mark.board == key.board && !mark.is_settled)
-                        && Location::list_settled(locations).any(|mark| mark.board == key.board)
-                });
-                let admit_mark = |mark: &Location| Location {
-                    is_superseded: mark.is_superseded && !mark.displaces_any(board, &unreached_keys),
-                    ..*mark
-                };
-                let admitted: SmallVec<[Location; 4]> = locations.iter().map(admit_mark).collect();
-                let has_changed = self.merge_repaired_locations(board, &admitted);
-                let has_reopened = self.reopen_displaced_keys(board, &unreached_keys);
+                let has_changed = self.merge_repaired_locations(locations)
+                    | self.record_moves(previous, (operation, stamp), false);
                 self.end_repaired_compression(board, content, locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
@@ -67,8 +52,8 @@ impl<'a> SlotData<'a> {
                     && self.content.fields[..] != content.fields[..];
                 let has_stranded_value = has_stranded_value
                     || (self.content.has_later_expired_version(content) && self.has_departed(board));
-                is_stated = is_covered && !has_stranded_value && !has_reopened;
-                has_changed || has_reopened || has_stranded_value || self.has_unrepaired_key(board, locations)
+                is_stated = is_covered && !has_stranded_value;
+                has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
         };
         self.remove_inactive_markers(board);
@@ -80,6 +65,7 @@ impl<'a> SlotData<'a> {
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
         let SlotData { is_due, tallies, incarnation, content, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
+        let previous = (board, self.get_previous_keys(board));
         self.tallies.merge(*tallies);
         if difference.change.is_compressed {
             self.start_compression(board, &difference.change, is_base);
@@ -93,9 +79,8 @@ impl<'a> SlotData<'a> {
             has_new_value = self.content.merge(board, content);
         }
         let is_stated = is_base && !is_due;
-        let earlier_keys = if is_stated { SmallVec::new() } else { self.locations.clone() };
-        let mut has_location_changed = self.merge_transferred_locations(board, difference);
-        has_location_changed |= self.reopen_displaced_keys(board, &earlier_keys);
+        let has_location_changed = self.merge_transferred_locations(board, &difference.change)
+            | self.record_transferred_moves(previous, difference, is_base);
         self.remove_inactive_markers(board);
         self.end_shown_compression(board);
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
@@ -135,10 +120,7 @@ impl<'a> SlotData<'a> {
         self.is_due = (is_due && !is_stated && self.names_other_board(board))
             || self.has_move_after_final_delete()
             || self.may_hide_arrival(board)
-            || self.has_unreported_loss(board);
-        if !self.is_due {
-            self.clear_unreported_flags();
-        }
+            || self.needs_verdict(board);
     }
 
     /// Whether the task is deleted, and no key may lead a later move back to its values. A repair of a release before 0.4
@@ -155,7 +137,7 @@ impl<'a> SlotData<'a> {
     /// Whether a move wins among `repaired`, although this slot is deleted and may hold values that the repair's boards
     /// no longer lead to, or although it has a lower open key that `repaired` lacks, whose board may still show the task.
     fn has_unrepaired_key(&self, board: BoardId, repaired: &[Location]) -> bool {
-        let winner = repaired.iter().map(Location::rank).max().filter(|(_, board)| board.is_some());
+        let winner = Location::find_link(repaired);
         let mut open_keys = self.locations.iter().filter(|key| key.is_open_elsewhere(board));
         (winner.is_some() && self.location().is_some_and(|key| key.board.is_none()))
             || open_keys.any(|key| Some(key.rank()) < winner && find_key(repaired, key).is_none())
@@ -163,142 +145,47 @@ impl<'a> SlotData<'a> {
 
     /// Merges the map of a repair, and settles its losing keys. Returns whether the stamp of another key changed: no repair
     /// passes a settled key on, so one that a duplicate repair brings back is no change.
-    fn merge_repaired_locations(&mut self, board: BoardId, repaired: &[Location]) -> bool {
-        let Some(winner) = repaired.iter().copied().max_by_key(Location::rank) else { return false };
-        let marked = repaired.iter().copied().filter(|key| key.is_superseded);
-        let lost_arrival = self.find_lost_arrival(board, winner, marked.clone());
-        let (locations, order) = self.admit_marks(board, repaired, true);
-        let settled: SmallVec<[Location; 4]> = Location::list_settled(&locations).collect();
+    fn merge_repaired_locations(&mut self, repaired: &[Location]) -> bool {
+        let link = Location::find_link(repaired);
         let mut has_changed = false;
-        for key in &locations {
-            match find_key(&settled, key) {
-                Some(index) => _ = self.merge_locations(&settled[index..=index]),
-                None => has_changed |= self.merge_locations(&[*key]),
+        for &key in repaired {
+            match key.is_settled || Some(key.rank()) < link {
+                true => self.settle_key(key),
+                false => has_changed |= self.merge_locations(&[Location::new(key.board, key.stamp)]),
             }
-        }
-        if order.is_ge() {
-            // The repair knows better than this slot whether the move to another board lost, or led on to the winner.
-            self.locations.iter_mut().for_each(|key| key.is_unreported &= find_key(repaired, key).is_none());
-            lost_arrival.into_iter().for_each(|key| self.flag_unreported(key));
-        }
-        self.clear_covered_flags(board, repaired);
-        self.settle_locations(board, settled.into_iter());
-        if order.is_lt() && marked.clone().next().is_some() {
-            let has_stayed =
-                self.is_located(board) || self.find_arrival(board).is_some_and(|key| key.has_lost());
-            if winner.board == Some(board) && has_stayed && self.birth != Birth::Unknown {
-                marked.for_each(|key| {
-                    has_changed |= self.merge_locations(&[Location::new(key.board, key.stamp)])
-                });
-            }
-            self.flag_compressed_winner();
         }
         has_changed
     }
 
-    /// Merges the map of `difference`. Returns whether the slot has gained a key that other boards may lack.
-    fn merge_transferred_locations(&mut self, board: BoardId, difference: &SlotDifference<'_>) -> bool {
-        let change = &difference.change;
-        let arrival = self.find_transferred_arrival(board, difference);
-        let hides_marks = change.is_compressed
-            && !self.is_located(board)
-            && self.locations.iter().any(|key| key.is_superseded);
-        // Of several keys, the lowest need not be the first departure: a repair can have brought it.
-        let mut has_changed = match change.locations[..] {
-            [key] if difference.starts_with_departure && !change.is_compressed => {
-                self.relocate(board, key.board, key.stamp, false)
-            }
-            _ => false,
-        };
-        let (locations, order) = self.admit_marks(board, &change.locations, false);
-        has_changed |= self.merge_locations(&locations);
-        let may_have_departure = difference.starts_with_departure
-            || difference.has_stated_move
-            || change.tallies.task_balance != 0;
-        if order.is_gt() && may_have_departure {
-            self.clear_unreported_flags();
+    /// Merges the map of `change`, from a difference. Returns whether the slot has gained a key that other boards may lack.
+    fn merge_transferred_locations(&mut self, board: BoardId, change: &SlotData<'_>) -> bool {
+        let mut keys = change.locations.clone();
+        // A verdict also stands for its key.
+        for key in change.list_stored_keys().into_iter().filter(Location::has_verdict) {
+            find_or_insert(&mut keys, key);
         }
-        // A key that both the slot and the run have comes from a repair, which knows better.
-        for key in self.locations.iter_mut().filter(|key| locations.len() > 1 && key.is_open_elsewhere(board))
+        let has_changed = self.merge_locations(&keys);
+        let mut settled = keys.iter().copied().filter(|key| key.is_settled);
+        settled.clone().for_each(|key| self.settle_key(key));
+        has_changed || (settled.next().is_some() && self.has_unrepaired_key(board, &keys))
+    }
+
+    /// Removes the key for the board of `settled` from the location map, unless it is later.
+    fn settle_key(&mut self, settled: Location) {
+        if let Ok(index) = self.locations.binary_search_by_key(&settled.board, Element::key)
+            && self.locations[index].stamp <= settled.stamp
         {
-            key.is_unreported &= find_key(&locations, key).is_none();
-        }
-        self.clear_covered_flags(board, &change.locations);
-        if let Some(key) = arrival.filter(|_| !self.is_located(board)) {
-            self.flag_unreported(key);
-        }
-        if hides_marks {
-            self.flag_compressed_winner();
-        }
-        if locations.iter().any(|key| key.is_settled) {
-            self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
-            has_changed |= self.has_unrepaired_key(board, &locations);
-        }
-        has_changed
-    }
-
-    /// Opens each mark that stands for an open key among `earlier_keys`, and returns whether there was any.
-    fn reopen_displaced_keys(&mut self, board: BoardId, earlier_keys: &[Location]) -> bool {
-        let mut has_reopened = false;
-        for mark in self.locations.iter_mut().filter(|key| key.is_superseded) {
-            if mark.displaces_any(board, earlier_keys) {
-                (mark.is_settled, has_reopened) = (false, true);
-            }
-        }
-        has_reopened
-    }
-
-    /// Removes `keys` from the location map, except those that the conflict report needs.
-    fn settle_locations(&mut self, board: BoardId, keys: impl Iterator<Item = Location>) {
-        for key in keys {
-            let Some(index) = find_key(&self.locations, &key) else { continue };
-            let current = &mut self.locations[index];
-            if current.is_superseded {
-                current.is_settled = true;
-            } else if current.is_unreported && key.board == Some(board) {
-                current.is_settled = false;
-            } else {
-                self.locations.remove(index);
-            }
+            self.locations.remove(index);
         }
     }
 
-    /// Merges keys into the location map. Returns whether a stamp changed, or a settled key is open again.
-    ///
-    /// A superseded key also stands for the higher, losing keys of its board.
+    /// Merges keys into the location map. Returns whether it changed.
     pub(super) fn merge_locations(&mut self, locations: &[Location]) -> bool {
         let mut has_changed = false;
         for &location in locations {
             let (current, is_new) = find_or_insert(&mut self.locations, location);
-            has_changed |= is_new || location.stamp > current.stamp;
-            if (location.is_superseded, location.stamp) > (current.is_superseded, current.stamp) {
-                *current = location;
-            } else if current.is_settled
-                && !location.is_settled
-                && (location.stamp >= current.stamp || location.stamp == Stamp::ZERO)
-            {
-                (current.is_settled, has_changed) = (false, true);
-            }
-        }
-        has_changed
-    }
-
-    /// Writes one location key, and flags the loser if the item had already left `board` for another target.
-    fn relocate(&mut self, board: BoardId, target: Option<BoardId>, stamp: Stamp, is_stated: bool) -> bool {
-        let (location, previous) = (Location::new(target, stamp), self.location());
-        let is_departure = target != Some(board);
-        if previous.is_some_and(|key| key.rank() < location.rank()) {
-            self.close_conflicts(board, !is_stated && !is_departure);
-        }
-        let has_changed = self.merge_locations(&[location]);
-        if is_departure {
-            let arrivals =
-                self.locations.iter_mut().filter(|key| key.board == Some(board) && key.stamp < stamp);
-            arrivals.for_each(|key| key.is_unreported = false);
-            if let Some(previous) =
-                previous.filter(|key| !is_stated && ![Some(board), target].contains(&key.board))
-            {
-                self.flag_unreported(std::cmp::min_by_key(previous, location, Location::rank));
+            if is_new || location.stamp > current.stamp {
+                (*current, has_changed) = (location, true);
             }
         }
         has_changed
@@ -366,16 +253,14 @@ impl Location {
     /// The keys that a repair with the map `locations` settles: all but the winner. Afterwards each of their boards
     /// leads to the winner's board. A delete links nothing, so then it settles none.
     pub(super) fn list_settled(locations: &[Self]) -> impl Iterator<Item = Self> {
-        let link = locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some());
+        let link = Self::find_link(locations);
         let losers = locations.iter().filter(move |key| Some(key.rank()) < link);
-        losers.map(|key| Self { is_settled: true, ..*key })
+        losers.map(|key| Self { is_settled: true, ..Self::new(key.board, key.stamp) })
     }
 
-    /// Whether settling this mark would unlink a later move: one of `keys`, of the slot on `board`, is open for the mark's
-    /// board, and is higher or stands for a higher key itself.
-    fn displaces_any(&self, board: BoardId, keys: &[Self]) -> bool {
-        let mut open_keys = keys.iter().filter(|key| key.board == self.board && key.is_open_elsewhere(board));
-        open_keys.any(|key| key.stamp > self.stamp || key.is_superseded)
+    /// The rank of the winner among `locations`, unless that is a delete.
+    fn find_link(locations: &[Self]) -> Option<(Stamp, Option<BoardId>)> {
+        locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some())
     }
 
     /// Whether a repair of the slot on `board` must reach another board for this key.

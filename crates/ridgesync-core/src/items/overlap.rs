@@ -70,8 +70,8 @@ fn subtract_slots(board: BoardId, bytes: &[u8], applied_bytes: &[u8]) -> Bytes {
             }
             slot.base_count = slot.base_count.wrapping_add(applied.tallies.slice_count);
             slot.change.tallies.merge(applied.tallies.negate());
-            // The slot has left its base's location already, and the run has marked the conflicts since.
-            slot.starts_with_departure &= applied.locations.is_empty();
+            // The moves that the slot has applied now precede the run.
+            slot.may_end_earlier_move |= !applied.locations.is_empty();
             // The counters of an earlier incarnation are in neither sum.
             for counter in applied.counters.iter().filter(|_| applied.incarnation == slot.change.incarnation)
             {

@@ -89,7 +89,8 @@ impl<'a> SlotData<'a> {
     /// Whether the slot has no trace of a conflict, and no reserved field.
     fn is_regular(&self) -> bool {
         !self.is_due
-            && self.locations.iter().all(|key| key.board.is_some() && !key.is_superseded && !key.is_settled)
+            && self.lost_moves.is_empty()
+            && self.locations.iter().all(|key| key.board.is_some() && !key.is_settled)
             && self.content.registers(BoardId::default()).all(|field| !field.name.starts_with(b"\0"))
     }
 
@@ -113,8 +114,7 @@ impl<'a> SlotData<'a> {
     /// `change` stands for.
     pub(super) fn start_compression(&mut self, board: BoardId, change: &SlotData<'_>, is_base: bool) {
         let departure = change.location().filter(|_| is_base).map(|key| key.rank());
-        self.locations
-            .retain(|key| key.board != Some(board) || key.is_superseded || Some(key.rank()) >= departure);
+        self.locations.retain(|key| key.board != Some(board) || Some(key.rank()) >= departure);
         self.is_compressed = true;
     }
 

@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 use super::reserved_names::{MERGED_FIELD, Target};
 use super::sparse_repair::{ELEMENT_LENGTH, SparseRepair};
 use super::{
-    Address, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
+    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
+    ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -143,8 +144,13 @@ impl<'a> RepairScope<'a> {
     /// Each board in the map gets one, since the repair settles its key. Another holder's slot there can have an edit or a
     /// delete that this device lacks, and no key would lead to it afterwards.
     fn select_targets(&self, winner: Location) -> (BTreeSet<BoardId>, SmallVec<[Location; 2]>) {
+        // The boards of an earlier repair list the conflict too.
+        let has_new_verdict = self.has_new_verdict(winner);
         let needs_slice = |(board, slot): &&(BoardId, SlotData<'_>)| {
-            slot.is_due || slot.is_located(*board) || !slot.content.fields.is_empty()
+            slot.is_due
+                || slot.is_located(*board)
+                || !slot.content.fields.is_empty()
+                || (has_new_verdict && slot.location().is_some_and(|key| key.rank() == winner.rank()))
         };
         let mut unvisited: Vec<BoardId> =
             self.slots.iter().filter(needs_slice).map(|(board, _)| *board).chain(winner.board).collect();
@@ -154,22 +160,13 @@ impl<'a> RepairScope<'a> {
             let (true, Some(slot)) = (targets.insert(board), self.get_slot(board)) else { continue };
             unvisited.extend(list_linked_boards(board, slot));
             unvisited.extend(list_lost_boards(board, slot).filter(|_| winner.board != Some(board)));
-            for key in slot.locations.iter().filter(|key| !key.is_settled) {
-                joined.merge_locations(&[Location::new(key.board, key.stamp)]);
-            }
+            joined.merge_locations(&slot.locations);
             // A deleted task's values stay on their boards. A later move must lead back to each of them.
             if winner.board.is_none() {
                 joined.merge_locations(&[Location::new(Some(board), Stamp::ZERO)]);
             }
         }
-        for key in self.list_lost_keys(winner, |board| targets.contains(board)) {
-            joined.merge_locations(&[Location {
-                is_superseded: true,
-                is_settled: winner.board.is_some(),
-                is_unreported: false,
-                ..key
-            }]);
-        }
+        self.add_verdicts(&mut joined, &targets);
         (targets, joined.locations)
     }
 
@@ -233,8 +230,9 @@ pub(super) fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl It
     slot.locations.iter().filter(move |key| key.is_open_elsewhere(board)).filter_map(|key| key.board)
 }
 
-/// The boards of the moves that have lost to the arrival of `slot` on `board`, while the task is there.
+/// The boards of the moves that have lost to the arrival of `slot` on `board`, while the task is there. Without a birth, they
+/// can hold another item by now.
 fn list_lost_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
-    let is_linked = slot.links_lost_moves(board);
-    slot.locations.iter().filter(move |key| is_linked && key.is_superseded).filter_map(|key| key.board)
+    let is_linked = slot.birth != Birth::Unknown && slot.is_located(board);
+    slot.lost_moves.list_marks().filter(move |_| is_linked).map(|(board, _)| board)
 }

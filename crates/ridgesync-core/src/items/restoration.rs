@@ -200,7 +200,8 @@ fn find_overruled_move<'a>(
     }
     let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
     let mut final_deletes = scope.slots().iter().filter_map(|(_, slot)| slot.content.find_final_delete());
-    let is_overruled = final_deletes.any(|field| field.stamp < delete.stamp || arrival.has_lost())
+    let is_overruled = final_deletes
+        .any(|field| field.stamp < delete.stamp || data.lost_moves.has_verdict(board))
         && scope.find_winner().is_some_and(|winner| winner.rank() == delete.rank());
     is_overruled.then_some((scope, delete.stamp))
 }

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 use super::encoding::{
     Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
 };
+use super::lost_moves::LostMoves;
 use super::value::to_str;
 use super::{Birth, Content, ItemKey, Location, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
@@ -55,6 +56,8 @@ pub struct SlotData<'a> {
     pub content: Content<'a>,
     /// The location map.
     pub locations: SmallVec<[Location; 2]>,
+    /// The moves that have lost.
+    pub lost_moves: LostMoves,
     /// Not empty exactly if the item is a supply. Counters never leave their board.
     pub counters: SmallVec<[Counter<'a>; 1]>,
 }
@@ -185,9 +188,29 @@ impl Slot {
         self.0[0] & IS_DUE != 0
     }
 
-    /// Whether a location is superseded, a count is below zero, two items merged or the id has a suffix, without parsing the slot.
+    /// Whether a move may have lost, a count is below zero, two items merged or the id has a suffix, without parsing the slot.
     pub(super) fn may_have_conflict(&self) -> bool {
         self.0[0] & (MAY_HAVE_CONFLICT | HAS_SUFFIX) != 0
+    }
+
+    /// See [`SlotData::lost_moves`]. It parses only a slot that may have any.
+    #[inline]
+    pub(super) fn parse_lost_moves(&self) -> LostMoves {
+        if self.may_have_conflict() { self.parse().lost_moves } else { LostMoves::default() }
+    }
+
+    /// Whether it has values of a deleted task, which a later move can bring back. It parses no forwarding record.
+    #[inline]
+    pub(super) fn has_deleted_values(&self) -> bool {
+        let has_task_values = || {
+            let mut reader = Reader::new(&self.0);
+            let (_, key, _) = read_head(&mut reader)?;
+            let (_incarnation, _created) = (reader.read_varint()?, read_stamp(&mut reader, Stamp::ZERO)?);
+            Ok::<_, DecodeError>(key.birth.board().is_some() && reader.read_varint()? > 0)
+        };
+        !self.is_located()
+            && has_task_values().unwrap_or(false)
+            && self.parse().location().is_some_and(|key| key.board.is_none())
     }
 
     /// The tallies, without parsing the rest.
@@ -259,7 +282,7 @@ impl<'a> SlotData<'a> {
 
     pub(super) fn write(&self, board: BoardId, buffer: &mut Vec<u8>) {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
-        let may_have_conflict = self.locations.iter().any(Location::has_lost)
+        let may_have_conflict = !self.lost_moves.is_empty()
             || self.counters.iter().any(|counter| counter.exact_value() < 0)
             || self.has_merged_items();
         let address = Location::find_winning_address(&self.locations);
@@ -283,7 +306,7 @@ impl<'a> SlotData<'a> {
         write_varint(buffer, self.incarnation.to_bits());
         write_stamp(buffer, created, Stamp::ZERO);
         write_list(buffer, &self.content.fields, created);
-        write_list(buffer, &self.locations, created);
+        self.write_locations(buffer);
         write_list(buffer, &self.counters, created);
         if has_extension {
             self.content.write_addresses(address, buffer);
@@ -306,7 +329,7 @@ impl<'a> SlotData<'a> {
         let created = read_stamp(reader, Stamp::ZERO)?;
         self.content.created = created;
         read_list_into(reader, created, &mut self.content.fields)?;
-        read_list_into(reader, created, &mut self.locations)?;
+        self.read_locations(reader)?;
         read_list_into(reader, created, &mut self.counters)?;
         self.is_compressed = flags & IS_SUPPLY != 0 && self.counters.is_empty();
         self.content.absent.clear();

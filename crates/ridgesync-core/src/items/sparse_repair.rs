@@ -42,10 +42,12 @@ impl<'r> SparseRepair<'r> {
         board: BoardId,
         slot: Option<&SlotData<'_>>,
     ) -> Effect<'a> {
-        let own_boards = slot.into_iter().flat_map(|slot| &slot.locations).map(|key| key.board);
+        let own_boards = slot.into_iter().flat_map(SlotData::list_stored_keys).map(|key| key.board);
+        let keys = if self.winner.board == Some(board) { self.locations } else { &[] };
         let mut locations: SmallVec<[Location; 2]> = own_boards
             .chain([self.winner.board, Some(board)])
             .chain(self.hub.map(Some))
+            .chain(keys.iter().filter(|key| key.has_verdict()).map(|key| key.board))
             .filter_map(|board| self.locations.binary_search_by_key(&board, |key| key.board).ok())
             .map(|index| self.locations[index])
             .collect();

@@ -17,7 +17,8 @@ use crate::BoardId;
 /// Follows the changes of one device's boards.
 ///
 /// Location keys lead from a due slot to the other copies of its task, but not back, and only through stored boards. So
-/// the index has every due or pending slot. On a device that lacks some boards it also has each slot of a task that may have moved.
+/// the index has every due or pending slot, and every slot with values of a deleted task, to which a repair of an earlier
+/// release may have removed the key. On a device that lacks some boards it also has each slot of a task that may have moved.
 #[derive(Clone, Debug, Default)]
 pub struct TaskIndex {
     stores_every_board: bool,
@@ -120,8 +121,11 @@ impl TaskIndex {
                     continue;
                 }
             };
-            let has_open_slot =
-                || state.due_items().next().is_some() || state.pending_tasks().next().is_some();
+            let has_open_slot = || {
+                state.due_items().next().is_some()
+                    || state.pending_tasks().next().is_some()
+                    || state.slots().any(Slot::has_deleted_values)
+            };
             if self.stores_every_board && earlier.is_empty() && !has_open_slot() {
                 continue;
             }
@@ -149,13 +153,16 @@ impl TaskIndex {
     ) {
         let (hash, board, slot) = changes[0];
         let (key, indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
-        if indexed_boards.is_empty()
-            || (!slot.is_due() && !self.stores_every_board && indexed_boards[..] == [board])
-        {
+        let is_open = slot.is_due() || (self.stores_every_board && slot.is_pending());
+        if indexed_boards.is_empty() || (!is_open && indexed_boards[..] == [board] && changes.len() == 1) {
             return;
         }
         let is_supply = matches!(key.birth, Birth::Supply { .. });
-        let start_boards = indexed_boards.into_iter().filter(|_| !is_supply).chain([board]);
+        let start_boards = indexed_boards
+            .into_iter()
+            .chain(changes.iter().map(|(_, board, _)| *board).filter(|_| self.stores_every_board))
+            .filter(|_| !is_supply)
+            .chain([board]);
         let changed_slots = changes.iter().map(|&(_, board, slot)| (board, slot));
         let scope = RepairScope::with_known_slots(boards, start_boards, key, changed_slots);
         let slot_count = inconsistencies.slots.len();
@@ -210,7 +217,10 @@ impl TaskIndex {
         }
         let hash = hash_key(key);
         let entry = IndexEntry { hash, board_index };
-        if is_open || !(self.stores_every_board || matches!(key.birth, Birth::Supply { .. })) {
+        if is_open
+            || !(self.stores_every_board || matches!(key.birth, Birth::Supply { .. }))
+            || slot.has_deleted_values()
+        {
             self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
         } else if let Ok(found) = self.entries.find_entry(hash, |other| *other == entry) {
             found.remove();

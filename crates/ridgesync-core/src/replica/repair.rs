@@ -217,7 +217,7 @@ impl<S: Store> Replica<S> {
             authored = self.select_authored(&authored)?;
         }
         for slot in newly_due {
-            let deadline_s = if authored.contains(&slot) || self.has_unreported_loss(&slot) {
+            let deadline_s = if authored.contains(&slot) || self.needs_verdict(&slot) {
                 IMMEDIATE_DEADLINE_S
             } else {
                 now.wall_s.saturating_add(MIN_REPAIR_DELAY_S + self.draw_random() % REPAIR_DELAY_SPREAD_S)
@@ -227,20 +227,19 @@ impl<S: Store> Replica<S> {
         if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
     }
 
-    /// See [`SlotData::has_unreported_loss`].
-    fn has_unreported_loss(&self, (board, id): &SlotName) -> bool {
-        self.state.boards[board]
-            .slots_with_id(id.as_bytes())
-            .any(|slot| slot.parse().has_unreported_loss(*board))
+    /// See [`SlotData::needs_verdict`].
+    fn needs_verdict(&self, (board, id): &SlotName) -> bool {
+        self.state.boards[board].slots_with_id(id.as_bytes()).any(|slot| slot.parse().needs_verdict(*board))
     }
 
     /// Whether no archive is known, or a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most
     /// other slots are due only because of duplicate repairs.
     fn needs_own_repair(&self, (board, id): &SlotName) -> bool {
         self.state.archived.is_empty()
-            || self.state.boards[board].slots_with_id(id.as_bytes()).map(Slot::parse).any(|slot| {
-                (slot.has_departed(*board) && !slot.content.fields.is_empty())
-                    || slot.locations.iter().any(|key| key.has_lost() && !key.is_settled)
+            || self.state.boards[board].slots_with_id(id.as_bytes()).any(|slot| {
+                let data = slot.parse();
+                (data.has_departed(*board) && !data.content.fields.is_empty())
+                    || slot.can_add_verdict(*board, &self.state.boards)
             })
     }
 

@@ -242,7 +242,7 @@ impl Network {
         })
     }
 
-    /// Like [`Network::try_converge`], for tablets that keep meeting an archive: they repair only unreported losses.
+    /// Like [`Network::try_converge`], for tablets that keep meeting an archive: they repair only to give a verdict.
     pub fn try_converge_through_archive(&mut self) -> bool {
         (0..20).any(|_| {
             let length = self.log.len();
@@ -251,7 +251,7 @@ impl Network {
             for device in 0..self.devices.len() {
                 let Device { boards, is_archive, .. } = &self.devices[device];
                 let has_loss = |(&board, state): (_, &BoardState)| {
-                    state.slots().any(|slot| slot.parse().has_unreported_loss(board))
+                    state.slots().any(|slot| slot.parse().needs_verdict(board))
                 };
                 if *is_archive || boards.iter().any(has_loss) {
                     self.repair(device);

@@ -548,10 +548,8 @@ fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(seed_count, RepairForm::Sparse);
 }
 
-/// An expected failure (journal/bugs/answers.md#repaired-loss-stays-on-mover).
 #[test]
-#[should_panic(expected = "FalseConflict")]
-fn a_repair_still_marks_a_move_that_led_to_its_winner() {
+fn no_repair_marks_a_move_that_led_to_its_winner() {
     let configuration = (Workload::Concurrent, Transport::CoalescedSteps, RepairForm::Uniform);
     Execution::run(FIRST_LARGE_SEED + 518, configuration).and_then(Execution::judge_outcome).unwrap();
 }

@@ -16,8 +16,9 @@ pub struct LocationModel {
     /// By the number of keys left, and by whether the own board has been named.
     is_own_board: [[BitModel; 2]; 3],
     is_delete: [BitModel; 2],
-    is_superseded: [BitModel; 2],
-    /// By whether the key is superseded.
+    has_verdict: [BitModel; 2],
+    is_retracted: BitModel,
+    /// By whether the key has a verdict.
     is_settled: [BitModel; 2],
     ages: AgeModel,
 }
@@ -47,10 +48,16 @@ impl LocationModel {
                 Some(code_board(coder, source.board.unwrap_or_default())?)
             };
             let stamp = self.ages.code(coder, source.stamp, Stamp::ZERO, timeline);
-            let is_superseded =
-                self.is_superseded[usize::from(is_own_board)].code(coder, source.is_superseded);
-            let is_settled = self.is_settled[usize::from(is_superseded)].code(coder, source.is_settled);
-            result.push(Location { is_superseded, is_settled, ..Location::new(board, stamp) });
+            let has_verdict = self.has_verdict[usize::from(is_own_board)].code(coder, source.has_verdict());
+            let is_retracted = has_verdict && self.is_retracted.code(coder, source.is_retracted);
+            let is_settled = self.is_settled[usize::from(has_verdict)].code(coder, source.is_settled);
+            result.push(Location {
+                board,
+                stamp,
+                is_superseded: has_verdict && !is_retracted,
+                is_retracted,
+                is_settled,
+            });
         }
         Ok(result)
     }

@@ -159,10 +159,7 @@ fn the_wire_format_is_unchanged() {
     let context = TransferContext { boards, dictionary_boards, ..Default::default() };
     let transfer = Transfer { context, receiver_boards, sender_boards, later_entries: sent, difference };
     transfer.assert_round_trip(2048);
-    assert_eq!(
-        xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
-        18_200_223_788_333_911_567
-    );
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()), 8_296_911_331_075_037_698);
 }
 
 #[test]

@@ -30,6 +30,7 @@ pub struct LocationModel {
     retention: BitModel,
     /// By whether the key wins, whether it names its own board, and whether an earlier key has had a flag.
     flags: [[[[BitModel; 2]; 2]; 2]; 2],
+    is_retracted: BitModel,
     /// Like `keys`, then by whether the key names its own board, and whether it has a flag.
     repetitions: [[[RepetitionModel; 2]; 2]; 3],
     /// The boards of the scope that the keys of the last slot name, with their stamps.
@@ -109,13 +110,15 @@ impl LocationModel {
             if position == 2 {
                 self.retention.update(is_own);
             }
-            let [is_superseded, is_settled] =
+            let [has_verdict, is_settled] =
                 &mut self.flags[position.min(1)][usize::from(is_own)][usize::from(has_flags)];
             key.is_settled = is_settled.code(coder, key.is_settled);
-            key.is_superseded = is_superseded.code(coder, key.is_superseded);
+            let has_verdict = has_verdict.code(coder, key.has_verdict());
+            key.is_retracted = has_verdict && self.is_retracted.code(coder, key.is_retracted);
+            key.is_superseded = has_verdict && !key.is_retracted;
             has_flags |= key.is_settled;
             let repetitions = &mut self.repetitions[position][usize::from(is_own)]
-                [usize::from(key.is_settled || key.is_superseded)];
+                [usize::from(key.is_settled || has_verdict)];
             if let Some(known) = repetitions.code(coder, (key, is_own), (slot, item, upper), &state.items) {
                 (key.board, key.stamp) = (Some(known.board), known.stamp);
                 item.open_arrival.take_if(|arrival| state.boards.get_id(arrival.board) == known.board);
@@ -145,10 +148,10 @@ fn record_locations(
     let mut locations =
         SmallVec::<[_; MAX_KNOWN_LOCATION_COUNT + 1]>::from_slice(items.get_locations(&item.locations));
     let mut has_changed = false;
-    for &Location { board, stamp, is_settled, is_superseded, .. } in keys {
+    for key @ &Location { board, stamp, is_settled, .. } in keys {
         let Some(board) = board.filter(|_| stamp != slot.created) else { continue };
         if !locations.iter().any(|known| (known.board, known.stamp) == (board, stamp)) {
-            let (has_flag, is_own) = (is_settled || is_superseded, board == slot.board_id);
+            let (has_flag, is_own) = (is_settled || key.has_verdict(), board == slot.board_id);
             locations.push(KnownLocation { board, stamp, has_flag, is_own });
             locations.drain(..locations.len().saturating_sub(MAX_KNOWN_LOCATION_COUNT));
             has_changed = true;

@@ -109,7 +109,7 @@ impl SlotModel {
         };
         let incarnation = self.code_incarnation(coder, change.incarnation, slot.created);
         let link = classify_link(&slot, &item);
-        let mut keys = self.locations.code(coder, &change.locations, (&slot, &mut item), state)?;
+        let mut keys = self.locations.code(coder, &change.list_stored_keys(), (&slot, &mut item), state)?;
         let destination = keys.first().and_then(|key| key.board).filter(|&to| to != board_id);
         let destination_class =
             destination.map_or(0, |to| 1 + usize::from(state.boards.scope().binary_search(&to).is_ok()));
@@ -128,19 +128,29 @@ impl SlotModel {
             result.change.counters.push(self.counters.code(coder, (source, name), &slot, state)?);
         }
         let pace_class = state.stamps.get_pace_class();
-        self.code_tallies(
+        let has_move_state = self.code_tallies(
             coder,
             source,
             (&slot, tallies.unwrap_or_default(), pace_class),
             (&keys, outcome),
             &mut result,
         );
+        let (mut source_move_state, mut move_state) = (Vec::new(), Vec::new());
+        if has_move_state {
+            change.write_move_state(&mut source_move_state);
+            coder.code_raw_bytes(&source_move_state, &mut move_state)?;
+        }
         self.record_item((&slot, item, keys.first().copied()), (head.item, foreign_board), state);
         if !C::IS_ENCODER {
             let data = &mut result.change;
             keys.sort_unstable_by_key(|key| key.board);
-            (data.id, data.birth, data.incarnation, data.locations) = (key.id, key.birth, incarnation, keys);
+            keys.into_iter().for_each(|key| data.push_stored_key(key));
+            (data.id, data.birth, data.incarnation) = (key.id, key.birth, incarnation);
             (data.content.created, data.is_compressed) = (slot.created, slot.is_compressed);
+            match has_move_state {
+                true => data.read_move_state(&mut Reader::new(&move_state))?,
+                false => data.imply_move_state(board_id),
+            }
             self.fields
                 .list_registers(base.as_ref(), &state.values)
                 .for_each(|register| data.content.push(register));
@@ -190,7 +200,7 @@ impl SlotModel {
     }
 
     /// Codes the counts, the balances and the flags into `result`, which has its counters. Without conflicts the base
-    /// count and the balances follow from the receiver's `tallies` and the `outcome`.
+    /// count and the balances follow from the receiver's `tallies` and the `outcome`. Returns whether the move state follows.
     #[inline]
     fn code_tallies<C: Coder>(
         &mut self,
@@ -199,7 +209,7 @@ impl SlotModel {
         (slot, tallies, pace_class): (&SlotContext<'_>, Tallies, usize),
         (keys, outcome): (&[Location], Outcome),
         result: &mut SlotDifference<'_>,
-    ) {
+    ) -> bool {
         coder.set_column(Column::SlotVersions);
         let has_created = usize::from(slot.created != Stamp::ZERO);
         let has_settled_key = usize::from(keys.iter().any(|key| key.is_settled));
@@ -233,7 +243,11 @@ impl SlotModel {
         (result.base_count, result.change.tallies) =
             (base_count as u64, Tallies { slice_count, task_balance, supply_balance });
 
-        let flags = [source.change.is_due, source.has_stated_move, source.starts_with_departure];
+        let flags = [
+            source.change.is_due,
+            !source.change.has_implied_move_state(slot.board_id),
+            source.may_end_earlier_move,
+        ];
         let flags = flags.into_iter().fold(0, |bits, flag| bits << 1 | u32::from(flag));
         let flags = code_tree(
             coder,
@@ -241,8 +255,8 @@ impl SlotModel {
             flags,
             3,
         );
-        [result.change.is_due, result.has_stated_move, result.starts_with_departure] =
-            [4, 2, 1].map(|bit| flags & bit != 0);
+        [result.change.is_due, result.may_end_earlier_move] = [4, 1].map(|bit| flags & bit != 0);
+        flags & 2 != 0
     }
 
     /// Stores what the slot, whose winning key is `winner`, has told about `item`, if that may have further slots.

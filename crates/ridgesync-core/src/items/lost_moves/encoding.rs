@@ -1,0 +1,131 @@
+//! A slot stores its location keys and its verdicts as one list. The rest of [`LostMoves`] is its *move state*.
+
+use smallvec::SmallVec;
+
+use super::{LostMove, LostMoves, Verdict};
+use crate::items::encoding::{Element, read_stamp, write_list, write_stamp};
+use crate::items::{Location, SlotData};
+use crate::varint::{Reader, write_varint};
+use crate::{BoardId, DecodeError, Stamp};
+
+/// In place of the length of the list, which is lower. The move state and the list follow.
+const HAS_MOVE_STATE: u64 = 1 << 27;
+
+const HAS_OWN_MOVE: u8 = 1;
+const IS_MARKED: u8 = 2;
+const HAS_UNDECIDED_MOVES: u8 = 4;
+
+impl SlotData<'_> {
+    /// Appends the location map and `lost_moves`.
+    #[inline]
+    pub(in crate::items) fn write_locations(&self, output: &mut Vec<u8>) {
+        let base = self.content.created;
+        if self.lost_moves.is_empty() {
+            return write_list(output, &self.locations, base);
+        }
+        if self.lost_moves.own_move.is_some() || self.lost_moves.undecided_through != Stamp::ZERO {
+            write_varint(output, HAS_MOVE_STATE);
+            self.write_move_state(output);
+        }
+        write_list(output, &self.list_stored_keys(), base);
+    }
+
+    /// Reads what [`SlotData::write_locations`] wrote. The slot must have its create stamp.
+    #[inline(always)]
+    pub(in crate::items) fn read_locations(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        self.locations.clear();
+        self.lost_moves = LostMoves::default();
+        let mut count = reader.read_varint()?;
+        if count == HAS_MOVE_STATE {
+            self.read_move_state(reader)?;
+            count = reader.read_varint()?;
+        }
+        for _ in 0..count {
+            self.push_stored_key(Location::read(self.content.created, reader)?);
+        }
+        Ok(())
+    }
+
+    /// The keys and the verdicts, ascending by board. A verdict is a flag of an equal key, or else a further key that is settled.
+    #[inline]
+    pub(crate) fn list_stored_keys(&self) -> SmallVec<[Location; 2]> {
+        let mut keys = self.locations.clone();
+        for verdict in &self.lost_moves.verdicts {
+            match self.locations.binary_search_by_key(&Some(verdict.board), |key| key.board) {
+                Ok(index) if keys[index].stamp == verdict.stamp => {
+                    keys[index] = verdict.to_key(keys[index].is_settled);
+                }
+                _ => keys.push(verdict.to_key(true)),
+            }
+        }
+        if keys.len() > self.locations.len() {
+            keys.sort_unstable_by_key(|key| (key.board, key.has_verdict()));
+        }
+        keys
+    }
+
+    /// Adds an element of [`SlotData::list_stored_keys`].
+    #[inline]
+    pub(crate) fn push_stored_key(&mut self, key: Location) {
+        if !key.has_verdict() {
+            return self.locations.push(key);
+        }
+        Verdict::from_key(&key).into_iter().for_each(|verdict| self.lost_moves.merge_verdict(verdict));
+        if !key.is_settled {
+            self.locations.push(Location::new(key.board, key.stamp));
+        }
+    }
+
+    /// Whether the move state of this slot on `board` is what [`SlotData::imply_move_state`] gives.
+    #[inline]
+    pub(crate) fn has_implied_move_state(&self, board: BoardId) -> bool {
+        self.lost_moves.undecided_through == Stamp::ZERO
+            && self.lost_moves.own_move == self.find_marked_move(board)
+    }
+
+    /// Derives the move state from the mark of a move to `board`, which holds this slot.
+    #[inline]
+    pub(crate) fn imply_move_state(&mut self, board: BoardId) {
+        self.lost_moves.own_move = self.find_marked_move(board);
+    }
+
+    /// Appends the move state.
+    pub(crate) fn write_move_state(&self, output: &mut Vec<u8>) {
+        let (LostMoves { own_move, undecided_through, .. }, base) = (&self.lost_moves, self.content.created);
+        let winner = own_move.and_then(|lost| lost.marked_under);
+        let undecided = Some(*undecided_through).filter(|stamp| *stamp != Stamp::ZERO);
+        output.push(
+            own_move.map_or(0, |_| HAS_OWN_MOVE)
+                | winner.map_or(0, |_| IS_MARKED)
+                | undecided.map_or(0, |_| HAS_UNDECIDED_MOVES),
+        );
+        for stamp in [undecided, own_move.map(|lost| lost.stamp)].into_iter().flatten() {
+            write_stamp(output, stamp, base);
+        }
+        if let Some((stamp, board)) = winner {
+            Location::new(board, stamp).write(base, output);
+        }
+    }
+
+    /// Reads what [`SlotData::write_move_state`] wrote. The slot must have its create stamp.
+    #[cold]
+    pub(crate) fn read_move_state(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let (flags, base) = (reader.read_byte()?, self.content.created);
+        if flags & HAS_UNDECIDED_MOVES != 0 {
+            self.lost_moves.undecided_through = read_stamp(reader, base)?;
+        }
+        if flags & HAS_OWN_MOVE != 0 {
+            let stamp = read_stamp(reader, base)?;
+            let marked_under =
+                if flags & IS_MARKED == 0 { None } else { Some(Location::read(base, reader)?.rank()) };
+            self.lost_moves.own_move = Some(LostMove { stamp, marked_under });
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn find_marked_move(&self, board: BoardId) -> Option<LostMove> {
+        let mark = self.lost_moves.find_verdict(board).filter(|verdict| !verdict.is_retracted)?;
+        Some(LostMove { stamp: mark.stamp, marked_under: self.location().map(|key| key.rank()) })
+    }
+}
