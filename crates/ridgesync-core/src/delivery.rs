@@ -70,22 +70,16 @@ pub enum Delivery {
     Download(DeviceId, Download),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
-    /// The active boards are current with an archive or a gateway.
-    BoardsCurrent,
     /// The boards that a device other than their creator has written on.
     ForeignWrites(crate::state::ForeignWrites),
     /// The peer needs a later snapshot than a carried one that has this many archived entries.
     SnapshotRejected(u64),
     /// An archive has shown exactly this cut.
     RepairedCut(DotSet),
-    /// Board names.
+    /// The first names of boards.
     Names(Vec<(BoardId, String)>),
-    /// The boards of the next [`Delivery::Names`], and the stamps of those names that come from a rename.
-    NameStamps(BoardSet, crate::peer_cache::NameStamps),
-    /// A tablet's first names of boards whose name here comes from a rename.
-    FirstNames(Vec<(BoardId, String)>),
-    /// An archive's names of boards whose name here is of unknown age.
-    NamesConfirmed(crate::replica::ConfirmedNames),
+    /// A peer's first names, renames and closings of boards.
+    Labels(Vec<(BoardId, crate::state::Label)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.

@@ -33,27 +33,12 @@ pub(crate) enum CacheKey {
     JoinRequestCursor(DeviceId),
     /// The devices whose names this one may ask for.
     UnnamedDevices,
-    /// For each board whose name a peer's directory has given, the stamp of the rename to that name.
+    /// Written by release 0.5.0: for each board whose name came from a peer's directory, the stamp of that rename.
     NameStamps,
-    /// The boards whose name is confirmed, as `replica::names` explains. Without a stamp, such a name is the first.
+    /// Written by release 0.5.0: the boards whose name it took for the first, unless it had a stamp.
     StampedBoards,
     /// The number of consecutive meetings with the peer that ended while a response waited for its upload.
     CutUploadCount(DeviceId),
-}
-
-pub(crate) type NameStamps = std::collections::BTreeMap<crate::BoardId, crate::Stamp>;
-
-/// In [`NameStamps`], marks a name that comes from a rename which may be written off.
-pub(crate) const UNKNOWN_STAMP: crate::Stamp = crate::Stamp::ZERO;
-
-/// The value of [`CacheKey::NameStamps`].
-pub(crate) fn load_name_stamps(store: &dyn StoreReader) -> NameStamps {
-    CacheKey::NameStamps.load_value(store).unwrap_or_default()
-}
-
-/// The value of [`CacheKey::StampedBoards`].
-pub(crate) fn load_stamped_boards(store: &dyn StoreReader) -> crate::BoardSet {
-    CacheKey::StampedBoards.load_value(store).unwrap_or_default()
 }
 
 impl CacheKey {

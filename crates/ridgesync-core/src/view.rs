@@ -96,15 +96,26 @@ impl View {
         self.describe_board(id, self.get_current_as_of_s())
     }
 
+    /// The latest name of the board `id` that this device has heard of. An active board shows it once the rename is visible.
+    pub fn get_latest_board_name(&self, id: BoardId) -> Option<&str> {
+        self.0.get_latest_name(id)
+    }
+
     fn describe_board(&self, id: BoardId, current_as_of_s: Option<u64>) -> BoardInfo {
         let state = match self.get_board(id) {
             Ok(_) => BoardStatus::Active,
             Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
             Err(_) => BoardStatus::Absent,
         };
-        let name = self.0.names.get(&id).map(|name| name.to_string());
+        let name = self.0.get_board_name(id).map(str::to_owned);
         let current_as_of_s = current_as_of_s.filter(|_| state == BoardStatus::Active);
-        BoardInfo { id, name, state, closed: self.0.get_label(id).is_closed, current_as_of_s }
+        BoardInfo {
+            id,
+            name,
+            state,
+            closed: matches!(self.0.find_closed_value(id), Some((_, true))),
+            current_as_of_s,
+        }
     }
 
     /// Names this state in the change stream.
@@ -200,11 +211,10 @@ impl View {
         let state = &self.0;
         let origin = state.create_origin();
         let origin_id = origin.compute_id();
-        let names = boards.iter().filter_map(|board| Some((*board, state.names.get(board)?.to_string())));
         vec![
             Delivery::Archived(state.archived.to_dots()),
             Delivery::Cut(KnownCut { cut: state.visible.clone(), summary: None }),
-            Delivery::Names(names.collect()),
+            Delivery::Labels(boards.iter().map(|&board| (board, state.collect_label(board))).collect()),
             Delivery::Snapshots(
                 origin,
                 boards.iter().map(|&board| (board, state.create_piece(board, origin_id))).collect(),

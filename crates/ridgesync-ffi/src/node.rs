@@ -82,10 +82,16 @@ impl Node {
         self.node.list_boards()
     }
 
-    /// Joins and leaves boards. Works offline, and is durable on return.
-    #[uniffi::method(default(join = [], leave = []))]
-    pub fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<(), RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.change_replica_set(join, leave))?)
+    /// Joins and leaves boards. Works offline, and is durable on return. `keep_closed` is whether a tablet keeps the joined
+    /// boards while they are closed. By default it keeps those that it lists as closed at the join, or that arrive closed.
+    #[uniffi::method(default(join = [], leave = [], keep_closed = None))]
+    pub fn change_replica_set(
+        &self,
+        join: Vec<BoardId>,
+        leave: Vec<BoardId>,
+        keep_closed: Option<bool>,
+    ) -> Result<(), RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.change_replica_set_with(join, leave, keep_closed))?)
     }
 
     /// Commits a transaction, and returns after it is synced to disk. A repeated `request_id` returns the
@@ -193,8 +199,9 @@ impl Node {
 
     /// Runs one meeting with the peer at `address` (`HOST:PORT`). Without `relay`, it downloads only what
     /// this device's own boards need, and with `names` the other boards' names. It also joins and downloads the
-    /// boards with the names or ids `join`, which this device need not have heard of.
-    #[uniffi::method(default(relay = true, join = [], names = false, metered = false))]
+    /// boards with the names or ids `join`, which this device need not have heard of. `keep_closed` is as in
+    /// `change_replica_set`.
+    #[uniffi::method(default(relay = true, join = [], names = false, metered = false, keep_closed = None))]
     pub fn sync(
         &self,
         address: &str,
@@ -202,8 +209,9 @@ impl Node {
         join: Vec<String>,
         names: bool,
         metered: bool,
+        keep_closed: Option<bool>,
     ) -> Result<SyncReport, RidgesyncError> {
-        let options = SyncOptions { relay, names, metered, ..SyncOptions::default() };
+        let options = SyncOptions { relay, names, metered, keep_closed, ..SyncOptions::default() };
         self.runtime.block_on(async {
             tokio::select! {
                 report = self.node.sync_and_join(address, &join, options) => Ok(report?),

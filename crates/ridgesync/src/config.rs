@@ -118,12 +118,23 @@ pub struct SyncOptions {
     pub local: bool,
     /// Whether relay data includes the fleet's whole archived history also on an uplink.
     pub courier: bool,
+    /// Whether a tablet keeps the joined boards while they are closed. By default it keeps those that it lists as closed
+    /// at the join, or that arrive closed.
+    pub keep_closed: Option<bool>,
 }
 
 impl Default for SyncOptions {
     /// One meeting that relays.
     fn default() -> Self {
-        Self { relay: true, names: false, live: false, metered: false, local: false, courier: false }
+        Self {
+            relay: true,
+            names: false,
+            live: false,
+            metered: false,
+            local: false,
+            courier: false,
+            keep_closed: None,
+        }
     }
 }
 

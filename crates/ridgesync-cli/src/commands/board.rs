@@ -47,7 +47,13 @@ enum BoardCommand {
     /// Search, filter and sort the items of a board
     Find(FindArguments),
     /// Start storing boards. Their data arrives with the next sync
-    Join(BoardReferences),
+    Join {
+        #[command(flatten)]
+        boards: BoardReferences,
+        /// Whether to keep the joined boards while they are closed [default: those that are known to be closed, or arrive closed]
+        #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+        keep_closed: Option<bool>,
+    },
     /// Stop storing boards. Edits made here still reach the other devices
     Leave(BoardReferences),
     /// Give a board another name, on every device
@@ -101,7 +107,7 @@ impl BoardCommand {
             | Self::Find(FindArguments { board, .. })
             | Self::Create { name: board, .. } => Some(board),
             Self::Show(boards)
-            | Self::Join(boards)
+            | Self::Join { boards, .. }
             | Self::Leave(boards)
             | Self::Close(boards)
             | Self::Reopen(boards) => (boards.references.len() == 1).then(|| boards.references[0].as_str()),
@@ -152,9 +158,9 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             })
         }
         BoardCommand::Find(arguments) => find_items(arguments, &directory, client, output),
-        BoardCommand::Join(boards) => {
+        BoardCommand::Join { boards, keep_closed } => {
             let ids = resolve_boards(boards, Directory::resolve_board)?;
-            client.change_replica_set(&ids, &[])?;
+            client.change_replica_set_with(&ids, &[], keep_closed)?;
             print_boards(&Directory::load_boards(client, ids.clone())?, ids, output)
         }
         BoardCommand::Rename { board, name } => {

@@ -39,12 +39,24 @@ pub struct SyncArguments {
     /// Join this board and download it, also if this device has not heard of it; may be repeated
     #[arg(long, value_name = "BOARD")]
     join: Vec<String>,
+    /// Whether to keep the joined boards while they are closed [default: those that are known to be closed, or arrive closed]
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", requires = "join")]
+    keep_closed: Option<bool>,
 }
 
 pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
-    let SyncArguments { address, no_relay, names, metered, local, courier, join } = arguments;
-    let request =
-        SyncRequest { address, relay: Some(!no_relay), names, metered, local, courier, join, live: false };
+    let SyncArguments { address, no_relay, names, metered, local, courier, join, keep_closed } = arguments;
+    let request = SyncRequest {
+        address,
+        relay: Some(!no_relay),
+        names,
+        metered,
+        local,
+        courier,
+        join,
+        keep_closed,
+        live: false,
+    };
     let report = thread::scope(|scope| {
         let (done_sender, done_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {

@@ -1,5 +1,6 @@
 //! The present value for each stored value of formats 4 and 5.
 
+use super::labels::{ReleasedLabels, apply_label};
 use super::origin_ids::OriginIds;
 use super::unverified_boards::convert_marks;
 use super::{check_installed_boards, drop_staged_snapshot, store5};
@@ -7,8 +8,8 @@ use crate::clock::Clock;
 use crate::items::BoardState;
 use crate::state::board_mirror::{Flags, Record, Summary};
 use crate::state::{
-    AddedState, Age, BoardLabel, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut,
-    Neighborhood, Origin, Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport,
+    AddedState, Age, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood,
+    Origin, Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{Notice, SignedNotice, Stamp};
@@ -50,8 +51,6 @@ pub(super) fn convert_state(
         names: stored.names,
         directory: stored.directory,
         unshared_boards: stored.unshared_boards,
-        labels: stored.labels.into_iter().map(|(board, label)| (board, BoardLabel::from(label))).collect(),
-        closing_boards: stored.closing_boards,
         reports: (stored.reports.into_iter())
             .map(|(device, report)| (device, StoredReport::from(report)))
             .collect(),
@@ -67,10 +66,7 @@ pub(super) fn convert_state(
             trimmed_cut: Default::default(),
             refill_arrivals_s: added.refill_arrivals_s,
             unindexed_requests: Default::default(),
-            join_times_s: added.join_times_s,
-            rejoined_boards: added.rejoined_boards,
-            undated_joins: added.undated_joins,
-            first_names: added.first_names,
+            released_labels: ReleasedLabels::new(stored.labels, added.first_names, stored.closing_boards),
             copy_holders: added.copy_holders,
             has_counted_foreign_bytes: added.has_counted_foreign_bytes,
             join_request_version: Stamp(added.join_request_version),
@@ -105,7 +101,11 @@ pub(super) fn convert_event(
         }
         BoardsCreated(boards) => Event::BoardsCreated(boards),
         BoardsNamed(names) => Event::BoardsNamed(names),
-        ReplicaSetChanged { join, leave } => Event::ReplicaSetChanged { join, leave },
+        ReplicaSetChanged { join, leave } => {
+            let leaving = &mut state.added.released_labels.leaving_boards;
+            *leaving = leaving.difference(&join).difference(&leave);
+            Event::ReplicaSetChanged { join, leave }
+        }
         OriginLearned(origin) => Event::OriginLearned(origin.into()),
         PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_err() => {
             drop_staged_snapshot(board)
@@ -134,8 +134,15 @@ pub(super) fn convert_event(
         DotsLearned(dots) => Event::DotsLearned(dots),
         RefillRequested(device, request) => Event::RefillRequested(device, request),
         BoardsSaved(boards) => Event::BoardsSaved(boards),
-        BoardLabeled(board, label) => Event::BoardLabeled(board, label.into()),
-        BoardClosing(board) => Event::BoardClosing(board),
+        BoardLabeled(board, label) => {
+            apply_label(state, board, label);
+            return Ok(None);
+        }
+        BoardClosing(board) => {
+            let leaving = &mut state.added.released_labels.leaving_boards;
+            *leaving = leaving.union(&[board].into_iter().collect());
+            return Ok(None);
+        }
         ReportStored(device, report) => {
             Event::ReportStored(device, report.map(|report| Box::new((*report).into())))
         }
@@ -151,8 +158,7 @@ pub(super) fn convert_event(
         BoardsRestored(boards) => Event::BoardsRestored(boards),
         EntriesDropped(dots) => Event::EntriesDropped(dots),
         RefillRequestDated(device, wall_s) => Event::RefillRequestDated(device, wall_s),
-        JoinsDated { wall_s } => Event::JoinsDated { wall_s },
-        JoinsConfirmed(boards) => Event::JoinsConfirmed(boards),
+        JoinsDated { .. } | JoinsConfirmed(_) => return Ok(None),
         StagedUnverified(boards) => Event::DefectStaged(Defect::Unverified, boards),
         VisibleCutLowered(cut) => Event::VisibleCutLowered(cut),
         CopiesAssigned(device, dots) => Event::CopiesAssigned(device, dots),
@@ -173,9 +179,13 @@ pub(super) fn convert_event(
     }))
 }
 
-/// The board mirror's record to apply in place of the stored `bytes`, if any. Its decoder converts the ids of origins.
-pub(crate) fn convert_board_mirror_record(bytes: &[u8]) -> Result<Option<Record<'_>>, StoreError> {
+/// The board mirror's record to apply to `state` in place of the stored `bytes`, if any. Its decoder converts the ids of origins.
+pub(crate) fn convert_board_mirror_record<'a>(
+    bytes: &'a [u8],
+    state: &mut State,
+) -> Result<Option<Record<'a>>, StoreError> {
     use store5::BoardMirrorRecord::*;
+    let released = &mut state.added.released_labels;
     Ok(Some(match postcard::from_bytes(bytes).map_err(describe_damage)? {
         End { device, dependencies, unforwarded, counters, content_hash } => Record::End(Box::new(Summary {
             saved_format: 5,
@@ -194,10 +204,19 @@ pub(crate) fn convert_board_mirror_record(bytes: &[u8]) -> Result<Option<Record<
             Record::Retained(board, piece.map(|piece| Piece::try_from(*piece)).transpose()?.map(Box::new))
         }
         Name(board, name) => Record::Name(board, name),
-        FirstName(board, name) => Record::FirstName(board, name),
-        Label(board, label) => Record::Label(board, label.map(BoardLabel::from)),
+        FirstName(board, name) => {
+            released.first_names = released.first_names.alter(|_| name, board);
+            return Ok(None);
+        }
+        Label(board, label) => {
+            released.set_label(board, label);
+            return Ok(None);
+        }
         Notice(signed) => Record::Notice(signed.into()),
-        Flags(flags) => Record::Flags(Box::new((*flags).into())),
+        Flags(flags) => {
+            released.leaving_boards = flags.board_sets[1].clone();
+            Record::Flags(Box::new((*flags).into()))
+        }
     }))
 }
 
@@ -301,17 +320,6 @@ impl From<store5::Age> for Age {
     }
 }
 
-impl From<store5::BoardLabel> for BoardLabel {
-    fn from(stored: store5::BoardLabel) -> Self {
-        Self {
-            name_stamp: Stamp(stored.name_stamp),
-            closed_stamp: Stamp(stored.closed_stamp),
-            is_closed: stored.is_closed,
-            has_edits_after_close: stored.has_edits_after_close,
-        }
-    }
-}
-
 impl From<store5::StoredReport> for StoredReport {
     fn from(stored: store5::StoredReport) -> Self {
         let store5::Report { device, contact_s, path, age, profile_hash } = stored.report;
@@ -348,10 +356,10 @@ impl From<store5::JoinRequest> for JoinRequest {
 impl From<store5::Flags> for Flags {
     fn from(stored: store5::Flags) -> Self {
         let [written_off, write_offs @ ..] = stored.write_offs;
-        let [hidden, closing, active, unshared] = stored.board_sets;
+        let [hidden, _, active, unshared] = stored.board_sets;
         let unverified =
             store5::Unverified { active, retained: stored.unverified_retained, ..Default::default() };
         let replacements = convert_marks(written_off, Default::default(), unverified);
-        Self { write_offs, board_sets: [hidden, closing, unshared], replacements }
+        Self { write_offs, board_sets: [hidden, unshared], replacements }
     }
 }

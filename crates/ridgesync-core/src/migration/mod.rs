@@ -6,12 +6,14 @@
 
 mod convert3;
 mod convert5;
+mod labels;
 mod origin_ids;
 mod store3;
 mod store5;
 mod unverified_boards;
 
 pub(crate) use self::convert5::convert_board_mirror_record;
+pub(crate) use self::labels::ReleasedLabels;
 use self::origin_ids::OriginIds;
 pub(crate) use self::unverified_boards::mark_all_unverified;
 use crate::dot_set::WriterTable;

@@ -64,8 +64,7 @@ impl<S: Store> Replica<S> {
         self.wall_s = now.wall_s;
         self.run_staged(|replica| {
             replica.state.volatile.wall_s = Some(now.wall_s);
-            let has_worked = replica.date_joins(now)?
-                || replica.apply_write_offs()?
+            let has_worked = replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.replace_boards()?
                 // No view has a defective board that the log can replace.

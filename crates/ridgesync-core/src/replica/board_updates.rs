@@ -8,10 +8,9 @@ use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
-use crate::peer_cache::load_name_stamps;
-use crate::state::{BoardLabel, Event};
+use crate::state::Label;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, Entry, Time};
+use crate::{BoardId, Dot, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages a transaction that renames, closes or reopens the active `board`.
@@ -35,9 +34,7 @@ impl<S: Store> Replica<S> {
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
         })?;
-        if update.closed.is_some() {
-            self.run_staged(|replica| replica.confirm_joins([board]))?;
-        }
+        self.run_staged(|replica| replica.learn_stored_updates(&[dot].into_iter().collect()))?;
         Ok(dot)
     }
 
@@ -81,64 +78,19 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Copies the properties of the boards that changed since the last flush to their labels.
+    /// Updates the labels and the closings of the boards that changed since the last flush.
     pub(super) fn apply_board_updates(&mut self) -> Result<(), StoreError> {
         let changed =
             self.changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
         for board in changed.copied().collect::<Vec<_>>() {
             let Some(slots) = self.state.boards.get(&board) else { continue };
-            // Without an update here, a label that came from relay data is ahead of the board, and is reset.
-            let (mut label, mut name) = (BoardLabel::default(), None);
-            for (stamp, update) in slots.list_updates() {
-                name = label.apply_update(stamp, update, None).or(name);
+            // A state transfer brings updates without their entries.
+            let label = Label::from_board(slots);
+            if !label.updates.is_empty() && !self.state.shows_written_off() {
+                self.learn_labels([(board, label)])?;
             }
-            label.has_edits_after_close = label.is_closed && !slots.list_edits_after_close().is_empty();
-            let is_closing = label.is_closed && self.is_closed_after_join(board, label.closed_stamp);
-            self.record_label(board, label, name.map(str::to_owned))?;
-            if is_closing {
-                self.record(Event::BoardClosing(board))?;
-            }
+            self.update_closing(board, None)?;
         }
         Ok(())
-    }
-
-    /// Labels the boards that this device does not show from the updates in `entries`, which it carries for others.
-    pub(super) fn learn_board_updates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        if self.state.is_archive {
-            return Ok(());
-        }
-        let mut name_stamps = None;
-        for entry in entries {
-            for (board, slice) in entry.as_ref().slices() {
-                if let Some((stamp, mut update)) = BoardUpdate::from_slice(slice, entry.stamp)
-                    .filter(|_| self.state.get_board(board).is_err())
-                {
-                    let known_stamp =
-                        name_stamps.get_or_insert_with(|| load_name_stamps(&self.store)).get(&board);
-                    update.name = update.name.filter(|_| Some(&stamp) >= known_stamp);
-                    let mut label = self.state.get_label(board);
-                    let name =
-                        label.apply_update(stamp, update, self.state.names.get(&board).map(AsRef::as_ref));
-                    self.record_label(board, label, name.map(str::to_owned))?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn record_label(
-        &mut self,
-        board: BoardId,
-        label: BoardLabel,
-        name: Option<String>,
-    ) -> Result<(), StoreError> {
-        // The label comes first, since its event keeps the name that a first rename replaces.
-        if label != self.state.get_label(board) {
-            self.record(Event::BoardLabeled(board, label))?;
-        }
-        match name.filter(|name| self.state.names.get(&board).is_none_or(|known| **known != **name)) {
-            Some(name) => self.record(Event::BoardsNamed(vec![(board, name)])),
-            None => Ok(()),
-        }
     }
 }

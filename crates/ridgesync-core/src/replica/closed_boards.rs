@@ -1,62 +1,38 @@
-//! Decides when a tablet leaves a board that was closed while it stored it.
+//! Leaves the closed boards that a tablet does not keep. `state::closings` decides which those are.
 
 use super::Replica;
 use crate::delivery::Download;
 use crate::items::BoardUpdate;
-use crate::state::Event;
+use crate::state::{Closing, Event, KeepRule};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Stamp, Time};
+use crate::{BoardId, BoardSet, Time};
 
 impl<S: Store> Replica<S> {
-    /// Notes the time of the joins that users have requested since the last call. Returns whether there were any.
-    pub(super) fn date_joins(&mut self, now: Time) -> Result<bool, StoreError> {
-        if self.state.added.undated_joins.is_empty() {
-            return Ok(false);
-        }
-        self.record(Event::JoinsDated { wall_s: now.wall_s }).map(|()| true)
+    /// Decides whether this tablet keeps the joining or active ones of `boards` while they are closed. Without this call after
+    /// a join, it keeps a board that it lists as closed at the join, or that is closed when it is first shown.
+    pub fn set_keep_closed(&mut self, boards: &[BoardId], keep_closed: bool) -> Result<(), StoreError> {
+        let rule = if keep_closed { KeepRule::Always } else { KeepRule::Never };
+        let replica_set = self.state.active.union(&self.state.joining).difference(&self.state.hidden);
+        let mut boards = boards.iter().filter(|board| replica_set.contains(**board));
+        self.run_staged(|replica| boards.try_for_each(|&board| replica.update_closing(board, Some(rule))))
     }
 
-    /// Whether the closing of `board` with `closed_stamp`, which is about to be shown, came after this tablet's join. A join
-    /// can bring an outdated, open copy of a closed board, so the clocks decide until the tablet has an archive's
-    /// state from after the join.
-    pub(super) fn is_closed_after_join(&self, board: BoardId, closed_stamp: Stamp) -> bool {
-        let was_open = self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
-        let joined_s = self.state.added.join_times_s.get(&board);
-        was_open
-            && !self.state.is_archive
-            && joined_s.is_none_or(|&joined_s| closed_stamp.seconds() > joined_s)
-    }
-
-    /// Stops consulting the clocks for `boards`, whose state is known to be no older than their join.
-    pub(super) fn confirm_joins(
+    /// Makes the closing of `board` follow its slots, under `new_rule` if that is given.
+    pub(super) fn update_closing(
         &mut self,
-        boards: impl IntoIterator<Item = BoardId>,
+        board: BoardId,
+        new_rule: Option<KeepRule>,
     ) -> Result<(), StoreError> {
-        let boards: BoardSet =
-            boards.into_iter().filter(|board| self.state.added.join_times_s.contains_key(board)).collect();
-        if boards.is_empty() { Ok(()) } else { self.record(Event::JoinsConfirmed(boards)) }
-    }
-
-    /// Confirms the joins of the boards that are open after a meeting with an archive or a gateway. Call it once that has
-    /// been applied. A gateway's copy counts only if its age is no older than the join.
-    fn confirm_open_joins(&mut self) -> Result<(), StoreError> {
-        if !std::mem::take(&mut self.state.volatile.can_confirm_joins) {
-            return Ok(());
+        let earlier = self.state.closings.get_closing(board);
+        let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
+        if let Some(slots) = self.state.boards.get(&board) {
+            let was_open = self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
+            closing = closing.follow_board(slots, was_open);
         }
-        let is_open = |board: &BoardId| {
-            !self.state.added.rejoined_boards.contains(*board)
-                && self.state.boards.get(board).is_some_and(|slots| !slots.is_closed())
-        };
-        let archive_meetings = self.state.meetings.values().filter(|(_, is_archive)| *is_archive);
-        let current_s = (archive_meetings.map(|(met_s, _)| *met_s))
-            .chain(self.state.get_current_age().map(|age| age.time_s))
-            .max();
-        let joins =
-            self.state.added.join_times_s.iter().filter(|(_, joined_s)| Some(**joined_s) <= current_s);
-        self.confirm_joins(Vec::from_iter(joins.map(|(board, _)| *board).filter(is_open)))
+        if closing == earlier { Ok(()) } else { self.record(Event::ClosingChanged(board, closing)) }
     }
 
-    /// Leaves each board that was closed while this tablet stored it, once archives have all of its entries. It waits while a
+    /// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a
     /// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether
     /// it left any.
     pub(super) fn leave_closed_boards(&mut self, now: Time) -> Result<bool, StoreError> {
@@ -64,11 +40,10 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         self.apply_board_updates()?;
-        self.confirm_open_joins()?;
         let state = &self.state;
-        if state.closing_boards.is_empty()
+        if state.closings.list_leaving_boards().next().is_none()
             || state.lacks_archived_entries()
-            || !state.select_withheld_boards(&state.closing_boards).is_empty()
+            || !state.select_withheld_boards(&state.closings.list_leaving_boards().collect()).is_empty()
             || self.downloads.is_open(Download::Other, now)
         {
             return Ok(false);
@@ -77,7 +52,7 @@ impl<S: Store> Replica<S> {
         let confirmed = state.archived.union(&state.pinned_dots);
         let is_confirmed =
             |board: &BoardId| state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&confirmed));
-        let mut leave: Vec<BoardId> = state.closing_boards.iter().filter(is_confirmed).collect();
+        let mut leave: Vec<BoardId> = state.closings.list_leaving_boards().filter(is_confirmed).collect();
         if !leave.is_empty() {
             self.store.scan_dots(&state.whole.difference(&state.visible), &mut |entry| {
                 for (board, slice) in entry.slices() {

@@ -99,9 +99,7 @@ impl<S: Store> Replica<S> {
                 Ok(())
             }
             Delivery::Names(names) => self.learn_names(names),
-            Delivery::NameStamps(boards, stamps) => self.learn_name_stamps(&boards, stamps),
-            Delivery::FirstNames(names) => self.learn_first_names(names),
-            Delivery::NamesConfirmed(confirmed) => self.confirm_names(confirmed),
+            Delivery::Labels(labels) => self.learn_labels(labels),
             Delivery::Notices(notices) => {
                 let is_new = |signed: &SignedNotice| {
                     signed.notice.is_valid() && !state.notices.contains_key(&signed.notice)
@@ -124,10 +122,6 @@ impl<S: Store> Replica<S> {
             Delivery::RefillRequest(archive, request) => {
                 self.record(Event::RefillRequested(archive, request))?;
                 self.recount_undelivered_bytes()
-            }
-            Delivery::BoardsCurrent => {
-                self.state.volatile.can_confirm_joins = true;
-                Ok(())
             }
             Delivery::Met { peer, is_archive } => {
                 // The archive has not been able to replace every board, so the gateway joins each on its own.

@@ -168,9 +168,7 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let slots = self.state.get_board(board)?;
-        // `names` follows a staged rename only at the flush.
-        let renamed = slots.list_updates().find_map(|(_, update)| update.name);
-        let name = renamed.or_else(|| self.state.names.get(&board).map(|name| &**name));
+        let name = self.state.get_board_name(board);
         let actual =
             BoardUpdate { name: expected.name.and(name), closed: expected.closed.map(|_| slots.is_closed()) };
         if actual == expected {

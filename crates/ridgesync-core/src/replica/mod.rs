@@ -38,7 +38,6 @@ use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
-pub(crate) use self::names::ConfirmedNames;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
 use self::slot_expiry::ExpiryProgress;
@@ -370,7 +369,11 @@ impl<S: Store> Replica<S> {
         if self.state.predates_format_5() {
             self.record(Event::UpgradedToFormat5)?;
         }
-        if self.state.needs_upgrade() { self.record(Event::StoreUpgraded) } else { Ok(()) }
+        if self.state.needs_upgrade() {
+            self.record(Event::StoreUpgraded)?;
+            self.upgrade_labels()?;
+        }
+        Ok(())
     }
 
     /// Applies `event` and stages it for the journal.

@@ -1,159 +1,83 @@
-//! Stores the board names that peers send, and what is known of their age.
-//!
-//! A name is *unconfirmed* if it has come without its stamp, or if it may be that of a written-off rename. A tablet asks
-//! the next archive for those (journal/bugs/names.md#names-of-unknown-age).
+//! Extends the labels of boards from peers, from entries, and from the boards themselves.
+
+use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::items::BoardUpdate;
-use crate::peer_cache::{CacheKey, NameStamps, UNKNOWN_STAMP, load_name_stamps, load_stamped_boards};
-use crate::serialization::serialize;
-use crate::state::{BoardLabel, Event};
-use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, BoardSet, DotSet, Stamp};
-
-/// An archive's answer for unconfirmed names.
-#[derive(Clone, Debug)]
-pub struct ConfirmedNames {
-    /// The boards that it covers. Those outside `names` keep their name.
-    pub(crate) boards: BoardSet,
-    /// Each name with the stamp of its rename, or `None` if it is the first.
-    pub(crate) names: Vec<(BoardId, Option<Stamp>, String)>,
-    /// A cut whose renames the archive has applied.
-    pub(crate) cut: DotSet,
-    /// This device's write-offs at the time of the request.
-    pub(crate) write_off_digest: u32,
-}
+use crate::state::{Event, Label, NameOrigin};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, DotSet, Entry, EntryRef};
 
 impl<S: Store> Replica<S> {
-    /// Adds the unknown boards of `names` to the directory.
-    pub(super) fn learn_names(&mut self, mut names: Vec<(BoardId, String)>) -> Result<(), StoreError> {
-        // While snapshots replace the boards after a write-off, they bring the names that show if a rename disappears.
-        if self.state.shows_written_off() {
-            let unconfirmed = self.state.active.difference(&load_stamped_boards(&self.store));
-            for (board, name) in names.iter().filter(|(board, _)| unconfirmed.contains(*board)) {
-                let is_shown = self.state.names.get(board).is_some_and(|shown| **shown == **name);
-                if self.state.get_label(*board).name_stamp != Stamp::ZERO && !is_shown {
-                    self.replace_first_name(*board, name.clone())?;
-                }
+    /// Merges `labels` into the known ones.
+    pub(super) fn learn_labels(
+        &mut self,
+        labels: impl IntoIterator<Item = (BoardId, Label)>,
+    ) -> Result<(), StoreError> {
+        let (state, mut changed) = (&self.state, BTreeMap::new());
+        for (board, mut label) in labels {
+            // A peer's whole label ends the requests for the updates that a write-off has removed.
+            let is_answer =
+                label.first_name.is_some() && state.labels.get_incomplete_boards().contains(board);
+            // Tablets ask archives for first names until they get a confirmed one.
+            if let Some((origin, _)) = label.first_name.as_mut().filter(|_| state.is_archive) {
+                *origin = NameOrigin::Confirmed;
+            }
+            let known = changed.get(&board).cloned().unwrap_or_else(|| state.collect_label(board));
+            let merged = label.merge(known.clone());
+            if merged != known || is_answer {
+                changed.insert(board, merged);
             }
         }
+        if changed.is_empty() {
+            Ok(())
+        } else {
+            self.record(Event::BoardsLabeled(changed.into_iter().collect()))
+        }
+    }
+
+    /// Adds the unknown boards of `names` to the directory, with those first names.
+    pub(super) fn learn_names(&mut self, mut names: Vec<(BoardId, String)>) -> Result<(), StoreError> {
         names.retain(|(board, _)| !self.state.directory.contains(*board));
         if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
     }
 
-    /// Stores the `stamps` of the names that the next delivery adds for `boards`.
-    pub(super) fn learn_name_stamps(
-        &mut self,
-        boards: &BoardSet,
-        mut stamps: NameStamps,
-    ) -> Result<(), StoreError> {
-        let added = boards.difference(&self.state.directory);
-        if added.is_empty() {
-            return Ok(());
-        }
-        stamps.retain(|board, _| added.contains(*board));
-        let unconfirmed = stamps.iter().filter(|(_, stamp)| **stamp == UNKNOWN_STAMP);
-        let confirmed = added.difference(&unconfirmed.map(|(board, _)| *board).collect());
-        if !stamps.is_empty() {
-            let all_stamps: NameStamps = load_name_stamps(&self.store).into_iter().chain(stamps).collect();
-            self.store_cached_value(CacheKey::NameStamps, &all_stamps)?;
-        }
-        self.store_cached_value(CacheKey::StampedBoards, &load_stamped_boards(&self.store).union(&confirmed))
+    /// Learns the board updates in `entries`, which need not be visible.
+    pub(super) fn learn_board_updates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        self.learn_labels(entries.iter().flat_map(|entry| list_labels(entry.as_ref())))
     }
 
-    /// Makes the names from renames unconfirmed after a write-off. The stamp of a written-off rename would keep out an
-    /// earlier, valid one.
-    pub(super) fn invalidate_renames(&mut self) -> Result<(), StoreError> {
-        let mut stamps = load_name_stamps(&self.store);
-        stamps.values_mut().for_each(|stamp| *stamp = UNKNOWN_STAMP);
-        let renamed =
-            self.state.list_rename_stamps().map(|(board, _)| board).chain(stamps.keys().copied()).collect();
-        self.store_cached_value(CacheKey::NameStamps, &stamps)?;
-        self.store_cached_value(
-            CacheKey::StampedBoards,
-            &load_stamped_boards(&self.store).difference(&renamed),
-        )
+    /// Learns the board updates in the stored entries `dots`.
+    pub(super) fn learn_stored_updates(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        let mut labels = Vec::new();
+        self.store.scan_dots(dots, &mut |entry| labels.extend(list_labels(entry)))?;
+        self.learn_labels(labels)
     }
 
-    /// Takes a tablet's first `names` in place of those that come from a rename. They stay unconfirmed.
-    pub(super) fn learn_first_names(&mut self, names: Vec<(BoardId, String)>) -> Result<(), StoreError> {
-        let mut stamps = load_name_stamps(&self.store);
-        for (board, name) in names {
-            if self.state.get_first_name(board) != Some(&name) && stamps.remove(&board).is_some() {
-                self.replace_first_name(board, name)?;
+    /// Converts the names and labels of an earlier release, and finds the dots of their updates in the log.
+    pub(super) fn upgrade_labels(&mut self) -> Result<(), StoreError> {
+        let released = std::mem::take(&mut self.state.added.released_labels);
+        released.convert(&self.state, &self.store).into_iter().try_for_each(|event| self.record(event))?;
+        let mut dots = self.state.whole.union(&self.state.coverage.collect_dots());
+        while !self.state.labels.get_incomplete_boards().is_empty() {
+            match self.learn_stored_updates(&dots) {
+                // Damage must not prevent the start. Peers have the dots too.
+                Err(StoreError::DamagedEntries(range)) => {
+                    let intact = dots.difference(&DotSet::from_iter([range]));
+                    if std::mem::replace(&mut dots, intact) == dots {
+                        break;
+                    }
+                }
+                result => return result,
             }
         }
-        self.store_cached_value(CacheKey::NameStamps, &stamps)
+        Ok(())
     }
+}
 
-    /// Replaces the unconfirmed names by an archive's. A board that this device shows takes only its first name that way.
-    pub(super) fn confirm_names(&mut self, confirmed: ConfirmedNames) -> Result<(), StoreError> {
-        let stamped = load_stamped_boards(&self.store);
-        let boards = confirmed.boards.intersection(&self.state.directory).difference(&stamped);
-        if boards.is_empty() || confirmed.write_off_digest != self.state.compute_write_off_digest() {
-            return Ok(());
-        }
-        self.store_cached_value(CacheKey::StampedBoards, &stamped.union(&boards))?;
-        if confirmed.names.is_empty() {
-            return Ok(());
-        }
-        let mut stamps = load_name_stamps(&self.store);
-        let mut has_changes = false;
-        let has_write_offs = !self.state.applied_write_offs.is_empty();
-        for (board, stamp, name) in confirmed.names.into_iter().filter(|(board, ..)| boards.contains(*board))
-        {
-            let (label, name_stamp) = (self.state.get_label(board), stamp.unwrap_or_default());
-            let earlier_name = self.state.names.get(&board).cloned();
-            if stamp.is_none() {
-                stamps.remove(&board);
-                self.replace_first_name(board, name.clone())?;
-            }
-            if self.state.get_board(board).is_err()
-                && stamp != Some(UNKNOWN_STAMP)
-                && (has_write_offs || name_stamp > label.name_stamp)
-            {
-                has_changes |= name_stamp < label.name_stamp || earlier_name.as_deref() != Some(&name);
-                self.record_label(board, BoardLabel { name_stamp, ..label }, Some(name))?;
-            }
-        }
-        self.store_cached_value(CacheKey::NameStamps, &stamps)?;
-        if !has_changes {
-            return Ok(());
-        }
-        // The log can have renames that the archive lacks.
-        self.learn_stored_updates(
-            &self.state.whole.union(&self.state.coverage.collect_dots()).difference(&confirmed.cut),
-        )
-    }
-
-    /// Labels boards from the updates among the stored entries `dots`.
-    fn learn_stored_updates(&mut self, dots: &DotSet) -> Result<(), StoreError> {
-        let mut entries = Vec::new();
-        self.store.scan_dots(dots, &mut |entry| {
-            if entry.slices().any(|(_, slice)| BoardUpdate::from_slice(slice, entry.stamp).is_some()) {
-                entries.push(entry.to_entry());
-            }
-        })?;
-        self.learn_board_updates(&entries)
-    }
-
-    /// Makes `name` the one that `board` has without a rename.
-    fn replace_first_name(&mut self, board: BoardId, name: String) -> Result<(), StoreError> {
-        if self.state.get_first_name(board) == Some(&name) {
-            return Ok(());
-        }
-        let label = self.state.get_label(board);
-        let renamed = self
-            .state
-            .names
-            .get(&board)
-            .filter(|_| label.name_stamp != Stamp::ZERO)
-            .map(|name| name.to_string());
-        self.record_label(board, BoardLabel { name_stamp: Stamp::ZERO, ..label }, Some(name))?;
-        self.record_label(board, label, renamed)
-    }
-
-    fn store_cached_value(&mut self, key: CacheKey, value: &impl serde::Serialize) -> Result<(), StoreError> {
-        self.store.put_value(Table::Baselines, &key.to_bytes(), Some(&serialize(value)))
-    }
+fn list_labels(entry: EntryRef<'_>) -> impl Iterator<Item = (BoardId, Label)> {
+    entry.slices().filter_map(move |(board, slice)| {
+        let (stamp, update) = BoardUpdate::from_slice(slice, entry.stamp)?;
+        Some((board, Label::from_update(stamp, update, Some(entry.dot))))
+    })
 }

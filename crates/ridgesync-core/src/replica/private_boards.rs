@@ -42,7 +42,7 @@ impl<S: Store> Replica<S> {
         }
         // The entry that renames a board gives its name to every device that stores it, even to one that holds it back.
         let mut shared: Vec<BoardId> =
-            private.iter().filter(|board| state.labels.contains_key(board)).collect();
+            private.iter().filter(|board| state.labels.has_updates(*board)).collect();
         let own = state.select_own_dots(added);
         self.store.scan_dots(&own, &mut |entry| shared.extend(entry.slices().map(|(board, _)| board)))?;
         let has_all_slices = own.is_subset(&state.whole.difference(&state.applied_write_offs));

@@ -16,8 +16,6 @@ impl<S: Store> Replica<S> {
         if dots.is_empty() {
             return self.complete_write_offs();
         }
-        self.invalidate_renames()?;
-        let state = &self.state;
         let reissued_dots = state.compute_reissued_dots();
         let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());
         self.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| match reissued_dots

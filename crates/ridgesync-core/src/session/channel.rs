@@ -123,8 +123,6 @@ pub(super) struct Channel {
     pub sent_dots: DotSet,
     /// The trimmed entries of the current round, which can arrive again whole.
     pub trimmed_dots: HashSet<Dot>,
-    /// See [`Session::take_peer_renames`](super::Session::take_peer_renames).
-    pub peer_renames: Vec<(crate::BoardId, String)>,
     /// Only its counts. [`Session::progress`](super::Session::progress) adds the rest.
     pub progress: Progress,
     pub permit: WorkPermit,
@@ -150,7 +148,6 @@ impl Channel {
             received_dots: DotSet::new(),
             sent_dots: DotSet::new(),
             trimmed_dots: HashSet::default(),
-            peer_renames: Vec::new(),
             progress: Progress::default(),
             permit: WorkPermit::default(),
             wake_ms: 0,

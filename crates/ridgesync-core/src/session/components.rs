@@ -550,9 +550,6 @@ impl Components {
         {
             self.last_meeting = Some((now.wall_s, name_count));
             deliver_peer_boards(inputs, &self.peer, channel);
-            channel
-                .deliveries
-                .extend((config.is_peer_archive || self.peer.is_gateway).then_some(Delivery::BoardsCurrent));
             channel.deliveries.push(Delivery::Met { peer: config.peer, is_archive: config.is_peer_archive });
         }
     }

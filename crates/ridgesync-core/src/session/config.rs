@@ -18,10 +18,6 @@ pub struct SessionConfig {
     pub is_courier: bool,
     /// Whether this side downloads board names although `relay` is false.
     pub names: bool,
-    /// Whether it asks instead for the names of the boards that it knows, which may have been renamed.
-    pub requests_known_names: bool,
-    /// Whether it also asks for the renames of the boards that it knows and does not show. See [`Session::take_peer_renames`](super::Session::take_peer_renames).
-    pub requests_renames: bool,
     /// Whether the operator has declared the link metered, which makes it an uplink at any rate.
     pub is_metered: bool,
     /// Whether the operator has declared the link local. That holds at any rate, unless either side declares it metered.
@@ -45,8 +41,6 @@ impl SessionConfig {
             relay: true,
             is_courier: false,
             names: false,
-            requests_known_names: false,
-            requests_renames: false,
             is_metered: false,
             is_local: false,
             is_live: true,

@@ -114,12 +114,6 @@ impl Session {
         self
     }
 
-    /// The names that [`SessionConfig::requests_renames`] has brought since the last call, without those that precede a
-    /// rename that this device knows. The replica does not store them.
-    pub fn take_peer_renames(&mut self) -> Vec<(crate::BoardId, String)> {
-        std::mem::take(&mut self.components.channel.peer_renames)
-    }
-
     /// Makes a new session exchange the `names` of the authors of lost moves.
     pub fn with_device_names(mut self, names: Arc<dyn DeviceNames>) -> Self {
         self.components.movers.names = Some(names);

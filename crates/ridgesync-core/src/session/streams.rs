@@ -55,7 +55,7 @@ pub const RENAMES: Stream = Stream::new(Priority::Relay, 3);
 pub const REPLACING_SNAPSHOTS: Stream = Stream::new(Priority::Relay, 4);
 /// All other archived entries.
 pub const ARCHIVED: Stream = Stream::new(Priority::Relay, 5);
-/// An archive's names of the boards whose name at the requester is of unknown age.
+/// The labels that lack a dot or a confirmed first name at the requester.
 pub const UNCONFIRMED_NAMES: Stream = Stream::new(Priority::Relay, 6);
 
 impl Stream {

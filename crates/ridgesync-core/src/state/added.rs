@@ -16,14 +16,8 @@ pub(crate) struct AddedState {
     pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
     /// The entries that an earlier release has stored, until [`Table::RequestEntries`](crate::store::Table) has their requests.
     pub unindexed_requests: crate::DotSet,
-    /// The wall time at which a user joined each board, until its state is known to be no older than that.
-    pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
-    /// Those of which this device had retained a copy. That copy can be shown, still outdated, at the end of a download.
-    pub rejoined_boards: crate::BoardSet,
-    /// The joined boards that have no such time yet.
-    pub undated_joins: crate::BoardSet,
-    /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.
-    pub first_names: imbl::OrdMap<crate::BoardId, std::sync::Arc<str>>,
+    #[serde(skip)]
+    pub released_labels: crate::migration::ReleasedLabels,
     pub copy_holders: super::second_copies::CopyHolders,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     pub has_counted_foreign_bytes: bool,

@@ -10,7 +10,8 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use super::{BoardLabel, Counters, Origin, Piece, Replacements, STORE_FORMAT_VERSION, State};
+use super::labels::LabelUpdate;
+use super::{Closing, Counters, Origin, Piece, Replacements, STORE_FORMAT_VERSION, State};
 use crate::items::{Birth, BoardMap, BoardState, Slot};
 use crate::migration::convert_board_mirror_record;
 use crate::serialization::{compute_hash, serialize};
@@ -37,8 +38,9 @@ pub(crate) enum Record<'a> {
     Origin(u64, Box<(Origin, [DotSet; 2])>),
     Retained(BoardId, Option<Box<Piece>>),
     Name(BoardId, Option<Arc<str>>),
-    FirstName(BoardId, Option<Arc<str>>),
-    Label(BoardId, Option<BoardLabel>),
+    UnconfirmedNames([BoardSet; 2]),
+    LabelUpdates(BoardId, Arc<[LabelUpdate]>),
+    Closing(BoardId, Closing),
     Notice(SignedNotice),
     Flags(Box<Flags>),
     /// Like `Retained`, without the slots. They are those of the active board that this update has removed.
@@ -60,7 +62,7 @@ pub(crate) struct Summary {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Flags {
     pub write_offs: [DotSet; 2],
-    pub board_sets: [BoardSet; 3],
+    pub board_sets: [BoardSet; 2],
     pub replacements: Replacements,
 }
 
@@ -123,7 +125,7 @@ impl View {
         for record in &records[..=records.iter().rposition(|record| Self::is_update_end(record))?] {
             let record = match record {
                 [RECORD_PREFIX, bytes @ ..] => Some(postcard::from_bytes(bytes).ok()?),
-                bytes => convert_board_mirror_record(bytes).ok()?,
+                bytes => convert_board_mirror_record(bytes, &mut decoder.state).ok()?,
             };
             record.into_iter().try_for_each(|record| decoder.apply_record(record))?;
         }
@@ -159,7 +161,7 @@ impl State {
     fn collect_flags(&self) -> Flags {
         Flags {
             write_offs: [&self.applied_write_offs, &self.unverified_write_offs].map(Clone::clone),
-            board_sets: [&self.hidden, &self.closing_boards, &self.unshared_boards].map(Clone::clone),
+            board_sets: [&self.hidden, &self.unshared_boards].map(Clone::clone),
             replacements: self.replacements.select_mirrored(),
         }
     }
@@ -204,13 +206,18 @@ impl State {
         for (board, name) in list_differences(&self.names, &earlier.names, PartialEq::eq) {
             emit(Record::Name(board, name));
         }
-        for (board, name) in
-            list_differences(&self.added.first_names, &earlier.added.first_names, PartialEq::eq)
-        {
-            emit(Record::FirstName(board, name));
+        if self.labels.get_unconfirmed() != earlier.labels.get_unconfirmed() {
+            emit(Record::UnconfirmedNames(self.labels.get_unconfirmed().clone()));
         }
-        for (board, label) in list_differences(&self.labels, &earlier.labels, PartialEq::eq) {
-            emit(Record::Label(board, label));
+        for (board, updates) in
+            list_differences(self.labels.get_updates(), earlier.labels.get_updates(), PartialEq::eq)
+        {
+            emit(Record::LabelUpdates(board, updates.unwrap_or_default()));
+        }
+        for (board, closing) in
+            list_differences(self.closings.get_all(), earlier.closings.get_all(), PartialEq::eq)
+        {
+            emit(Record::Closing(board, closing.unwrap_or_default()));
         }
         for (_, signed) in list_differences(&self.notices, &earlier.notices, PartialEq::eq) {
             signed.into_iter().for_each(|signed| emit(Record::Notice(signed)));
@@ -339,12 +346,13 @@ impl Decoder {
                 set_value(&mut state.snapshots.retained, board, piece.map(|piece| *piece))
             }
             Record::Name(board, name) => set_value(&mut state.names, board, name),
-            Record::FirstName(board, name) => set_value(&mut state.added.first_names, board, name),
-            Record::Label(board, label) => set_value(&mut state.labels, board, label),
+            Record::UnconfirmedNames(boards) => state.labels.set_unconfirmed(boards),
+            Record::LabelUpdates(board, updates) => state.labels.set_updates(board, updates),
+            Record::Closing(board, closing) => state.closings.set_closing(board, closing),
             Record::Notice(signed) => drop(state.notices.insert(signed.notice.clone(), signed)),
             Record::Flags(flags) => {
                 [state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
-                [state.hidden, state.closing_boards, state.unshared_boards] = flags.board_sets;
+                [state.hidden, state.unshared_boards] = flags.board_sets;
                 state.replacements = flags.replacements;
             }
         }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Age, BoardLabel, BoardSource, BoardsByDistance, Defect, JoinRequest, KnownCut, LoadedStep, Origin, Piece,
-    PreparedBoards, RefillRequest, State, StateTransfer, StoredReport,
+    Age, BoardSource, BoardsByDistance, Closing, Defect, JoinRequest, KnownCut, Label, LoadedStep, Origin,
+    Piece, PreparedBoards, RefillRequest, State, StateTransfer, StoredReport,
 };
 use crate::board_set::Scope;
 use crate::codec::SlotPosition;
@@ -14,7 +14,7 @@ use crate::dot_set::TableExtension;
 use crate::items::{Difference, Relabeling};
 use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice, Stamp};
+use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
@@ -85,9 +85,11 @@ pub(crate) enum Event {
     RefillRequested(DeviceId, RefillRequest),
     /// These boards were written to the store, ahead of the next save point.
     BoardsSaved(BoardSet),
-    BoardLabeled(BoardId, BoardLabel),
-    /// This tablet leaves the board once archives have its entries.
-    BoardClosing(BoardId),
+    /// Each label replaces that of its board.
+    BoardsLabeled(Vec<(BoardId, Label)>),
+    /// A write-off may concern the label updates that have no dot.
+    UnprovenUpdatesRemoved,
+    ClosingChanged(BoardId, Closing),
     /// `None` removes the report.
     ReportStored(DeviceId, Option<Box<StoredReport>>),
     /// The active ones of these boards must be replaced.
@@ -119,12 +121,6 @@ pub(crate) enum Event {
     DuplicatesLearned(Vec<crate::Notice>),
     /// The requests of these entries of an earlier release have been indexed.
     RequestsIndexed(DotSet),
-    /// The undated joins were requested at `wall_s`.
-    JoinsDated {
-        wall_s: u64,
-    },
-    /// The state of these boards is no older than their join.
-    JoinsConfirmed(BoardSet),
     /// The staged snapshots of these boards have a piece with this defect.
     DefectStaged(Defect, BoardSet),
     /// A device that has shown nothing returns to this lower cut.
@@ -171,6 +167,7 @@ impl State {
         use Event::*;
         match event {
             BoardsNamed(_)
+            | BoardsLabeled(_)
             | PieceStaged(..)
             | Installed { .. }
             | TransferApplied(_)
@@ -232,41 +229,15 @@ impl State {
             }
             ReportStored(device, Some(stored)) => drop(self.reports.insert(device, *stored)),
             ReportStored(device, None) => drop(self.reports.remove(&device)),
-            BoardLabeled(board, label) => {
-                if label.name_stamp == Stamp::default() {
-                    self.names.extend(self.added.first_names.remove_with_key(&board));
-                } else if self.get_label(board).name_stamp == Stamp::default() {
-                    self.added.first_names.extend(self.names.get(&board).map(|name| (board, name.clone())));
-                }
-                self.labels.insert(board, label);
-                if !label.is_closed {
-                    self.closing_boards = self.closing_boards.difference(&BoardSet::from_iter([board]));
-                }
-            }
-            BoardClosing(board) => {
-                self.closing_boards = self.closing_boards.union(&BoardSet::from_iter([board]))
-            }
+            BoardsLabeled(labels) => self.set_labels(labels),
+            UnprovenUpdatesRemoved => self.remove_unproven_updates(),
+            ClosingChanged(board, closing) => self.closings.set_closing(board, closing),
             ReplicaSetChanged { join, leave } => {
                 self.added.has_counted_foreign_bytes = false;
-                if !self.predates_format_5() {
-                    let replica_set = self.active.union(&self.joining).difference(&self.hidden);
-                    self.added.undated_joins =
-                        self.added.undated_joins.union(&join.difference(&replica_set)).difference(&leave);
-                }
-                leave.iter().for_each(|board| _ = self.added.join_times_s.remove(&board));
-                self.closing_boards = self.closing_boards.difference(&join);
+                self.set_default_keep_rules(&join);
                 return Ok(self.change_replica_set(&join, &leave));
             }
-            JoinsDated { wall_s } => {
-                let boards = std::mem::take(&mut self.added.undated_joins);
-                let rejoined =
-                    boards.iter().filter(|board| self.snapshots.retained.contains_key(board)).collect();
-                self.added.rejoined_boards = self.added.rejoined_boards.difference(&boards).union(&rejoined);
-                self.added.join_times_s.extend(boards.iter().map(|board| (board, wall_s)));
-            }
-            JoinsConfirmed(boards) => {
-                boards.iter().for_each(|board| _ = self.added.join_times_s.remove(&board))
-            }
+
             RequestsIndexed(dots) => {
                 self.added.unindexed_requests = self.added.unindexed_requests.difference(&dots)
             }
@@ -450,7 +421,7 @@ impl State {
         let replaced_boards: Vec<BoardId> =
             join.intersection(&self.hidden).intersection(&self.active).iter().collect();
         self.hidden = self.hidden.difference(join).difference(leave);
-        self.closing_boards = self.closing_boards.difference(leave);
+        leave.iter().for_each(|board| self.closings.set_closing(board, Closing::default()));
         let removed = self.active.intersection(leave);
         if removed.is_empty() {
             return (!replaced_boards.is_empty()).then(|| Change { replaced_boards, ..Change::default() });

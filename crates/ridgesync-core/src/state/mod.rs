@@ -6,6 +6,7 @@ mod ages;
 mod apply;
 pub(crate) mod board_mirror;
 mod budget;
+mod closings;
 mod cuts;
 mod events;
 mod foreign_writes;
@@ -39,11 +40,12 @@ pub(crate) use self::added::AddedState;
 pub use self::added::STORE_FORMAT_VERSION;
 pub use self::ages::Age;
 pub(crate) use self::apply::LoadedStep;
+pub(crate) use self::closings::{Closing, KeepRule};
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub use self::foreign_writes::ForeignWrites;
-pub(crate) use self::labels::BoardLabel;
+pub(crate) use self::labels::{Label, NameOrigin};
 pub(crate) use self::lag::{Lag, MAX_LAG_S};
 pub(crate) use self::neighborhood::{
     BoardsByDistance, Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT,
@@ -132,15 +134,14 @@ pub(crate) struct State {
     /// The history that an archive is known to serve no longer, from that archive or through tablets.
     pub archive_expired: Cut,
 
+    /// The first name of each board.
     pub names: OrdMap<BoardId, Arc<str>>,
     /// The keys of `names`.
     pub directory: BoardSet,
     /// The boards that were created here, and whose names no peer is known to have.
     pub unshared_boards: BoardSet,
-    /// The boards that are known to have been renamed or closed.
-    pub labels: OrdMap<BoardId, BoardLabel>,
-    /// The active boards that were closed while this tablet stored them. One that it joins when closed is not here.
-    pub closing_boards: BoardSet,
+    pub labels: labels::Labels,
+    pub closings: closings::Closings,
     /// The latest report of each other device that has reached this one.
     pub reports: OrdMap<DeviceId, StoredReport>,
     pub notices: OrdMap<Notice, SignedNotice>,
@@ -191,8 +192,6 @@ pub(crate) struct Volatile {
     pub lowering_count: u64,
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
-    /// Whether this device has become current with an archive or a gateway since it last confirmed its joins.
-    pub can_confirm_joins: bool,
     pub tuning: Tuning,
     /// The last state transfer, which the tablets of this device's crew can apply too.
     pub applied_transfer: Option<Arc<StateTransfer>>,

@@ -75,6 +75,15 @@ impl State {
         dots.iter().find(|&dot| hash_dot(dot, false) == hash_dot(displaced, false))
     }
 
+    /// Whether `dot` is written off, and no reissue is known to have taken its place.
+    pub fn is_lost(&self, dot: Dot) -> bool {
+        let counts = |reissue: Dot| {
+            (self.archived.contains(reissue) || self.whole.contains(reissue)) && !self.is_lost(reissue)
+        };
+        self.applied_write_offs.contains(dot)
+            && ![false, true].into_iter().any(|is_rehashed| counts(hash_dot(dot, is_rehashed)))
+    }
+
     /// Equal on devices that have applied the same write-offs, and 0 if there are none.
     pub fn compute_write_off_digest(&self) -> u32 {
         let hash_dot = |dot: Dot| compute_hash(&(dot.writer.0, dot.sequence)) as u32;
@@ -157,6 +166,7 @@ impl State {
             shown = shown.difference(&replaced);
         }
         self.mark_written_off(&shown);
+        self.remove_unproven_updates();
         self.archive_visible_entries();
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);
         self.reindex_copies();

@@ -89,7 +89,7 @@ pub(super) async fn change_replica_set(
     State(node): State<Node>,
     JsonBody(request): JsonBody<ReplicaSetRequest>,
 ) -> ApiResult<Json<Empty>> {
-    node.change_replica_set(request.join, request.leave).await?;
+    node.change_replica_set_with(request.join, request.leave, request.keep_closed).await?;
     Ok(Json(Empty {}))
 }
 

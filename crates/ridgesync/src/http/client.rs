@@ -153,7 +153,17 @@ impl Client {
 
     /// `PATCH /v1/replica-set`
     pub fn change_replica_set(&self, join: &[BoardId], leave: &[BoardId]) -> Result<()> {
-        let request = ReplicaSetRequest { join: join.into(), leave: leave.into() };
+        self.change_replica_set_with(join, leave, None)
+    }
+
+    /// `PATCH /v1/replica-set`, with `keep_closed`.
+    pub fn change_replica_set_with(
+        &self,
+        join: &[BoardId],
+        leave: &[BoardId],
+        keep_closed: Option<bool>,
+    ) -> Result<()> {
+        let request = ReplicaSetRequest { join: join.into(), leave: leave.into(), keep_closed };
         self.send_command(Method::PATCH, "/v1/replica-set", &request)
     }
 

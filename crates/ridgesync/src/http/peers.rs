@@ -22,6 +22,7 @@ pub(super) async fn sync_with_peer(
         metered: request.metered,
         local: request.local,
         courier: request.courier,
+        keep_closed: request.keep_closed,
     };
     let meeting = state.node.sync_and_join(&request.address, &request.join, options);
     Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))

@@ -112,6 +112,10 @@ pub struct ReplicaSetRequest {
     /// Boards to stop storing.
     #[schema(value_type = Vec<String>)]
     pub leave: Vec<BoardId>,
+    /// Whether a tablet keeps the joined boards while they are closed. By default it keeps those that it lists as closed
+    /// at the join, or that arrive closed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_closed: Option<bool>,
 }
 
 /// One atomic transaction.
@@ -394,6 +398,10 @@ pub struct SyncRequest {
     /// Names or ids of boards to join and download. The peer is asked for names that this device does not know.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub join: Vec<String>,
+    /// Whether a tablet keeps the joined boards while they are closed. By default it keeps those that it lists as closed
+    /// at the join, or that arrive closed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_closed: Option<bool>,
     /// Keeps the session after the response, until the link drops.
     #[serde(default)]
     pub live: bool,

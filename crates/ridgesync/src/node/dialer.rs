@@ -10,7 +10,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Network, Node};
 use crate::net::Connection;
-use crate::session::SharedBoardNames;
 use crate::{Error, PeerConfig, PeerFailure, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -30,8 +29,6 @@ const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
 pub(super) struct JoinStep {
     /// The boards to join once the peer is reached.
     pub boards: Vec<BoardId>,
-    /// Receives the peer's names of the boards that this device knows.
-    pub board_names: Option<SharedBoardNames>,
     /// Ends the session, also a live one. It must be a child of the node's shutdown token.
     pub cancellation: Option<CancellationToken>,
 }
@@ -41,7 +38,7 @@ pub(super) async fn run_meeting(
     node: &Node,
     address: &str,
     options: SyncOptions,
-    JoinStep { boards, board_names, cancellation }: JoinStep,
+    JoinStep { boards, cancellation }: JoinStep,
     mut on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
 ) -> Result<SyncReport> {
     let network = &node.0.network;
@@ -50,17 +47,10 @@ pub(super) async fn run_meeting(
     let connect = network.endpoint.connect(address, network.host.silence_timeout);
     let connection = cancellation.run_until_cancelled(connect).await.ok_or(Error::ShutDown)??;
     if !boards.is_empty() {
-        node.change_replica_set(boards, Vec::new()).await?;
+        node.change_replica_set_with(boards, Vec::new(), options.keep_closed).await?;
     }
     let guard = cancellation.clone().drop_guard();
-    let session = network.host.spawn_session_for_names(
-        connection,
-        SessionKind::Sync,
-        options,
-        start,
-        cancellation,
-        board_names,
-    );
+    let session = network.host.spawn_session(connection, SessionKind::Sync, options, start, cancellation);
     let mut states = session.watch_state();
     let mut ticks = interval(PROGRESS_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -92,6 +82,7 @@ pub(super) async fn keep_peer_connected(
     cancellation: CancellationToken,
 ) {
     let options = SyncOptions {
+        keep_closed: None,
         relay: peer.relay,
         metered: peer.metered,
         local: peer.local,

@@ -206,8 +206,21 @@ impl Node {
 
     /// Joins and leaves boards. A joined board is `joining` until a meeting brings its data.
     pub async fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<()> {
+        self.change_replica_set_with(join, leave, None).await
+    }
+
+    /// Like [`Node::change_replica_set`], with the [`SyncOptions::keep_closed`] of the boards `join`.
+    pub async fn change_replica_set_with(
+        &self,
+        join: Vec<BoardId>,
+        leave: Vec<BoardId>,
+        keep_closed: Option<bool>,
+    ) -> Result<()> {
         let write = self.writer().write(move |mut context| {
             context.replica.change_replica_set(&join, &leave)?;
+            if let Some(keep_closed) = keep_closed {
+                context.replica.set_keep_closed(&join, keep_closed)?;
+            }
             context.schedule_advance();
             Ok(())
         });

@@ -25,7 +25,6 @@ const LOCAL_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
 pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
-    peer_board_names: Option<super::SharedBoardNames>,
     output: Output,
     /// Created by the first call.
     session: Option<Session>,
@@ -50,13 +49,10 @@ pub(super) struct CallOutcome {
 impl Engine {
     pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
         let SyncOptions { names, live, metered, local, courier, .. } = handle.options;
-        let peer_board_names = handle.peer_board_names.get().cloned();
         let config = SessionConfig {
             relay,
             is_courier: courier || host.is_courier,
             names,
-            requests_known_names: peer_board_names.as_ref().is_some_and(|shared| !shared.has_only_renames),
-            requests_renames: peer_board_names.as_ref().is_some_and(|shared| shared.has_only_renames),
             is_metered: metered,
             is_local: local,
             is_live: live,
@@ -68,7 +64,7 @@ impl Engine {
                 handle.kind != SessionKind::Accepted,
             )
         };
-        Self { host, config, output, session: None, peer_board_names, work_start: Instant::now() }
+        Self { host, config, output, session: None, work_start: Instant::now() }
     }
 
     /// The session makes no more frames while this many bytes wait for the kernel.
@@ -156,15 +152,7 @@ impl Engine {
         {
             self.output.send_frame(frame);
         }
-        if let Some(received) = &self.peer_board_names {
-            received.names.lock().extend(session.take_peer_renames());
-        }
         for delivery in &mut deliveries {
-            if let (Delivery::Names(names), Some(received)) = (&*delivery, &self.peer_board_names)
-                && self.config.requests_known_names
-            {
-                received.names.lock().extend_from_slice(names);
-            }
             if let Delivery::Notices(notices) = delivery {
                 notices.retain(|notice| self.host.trust.is_authentic(notice));
             }

@@ -20,7 +20,7 @@ use tokio_util::task::TaskTracker;
 
 use self::compute_pool::ComputePool;
 use self::parallel_codec::ParallelCodec;
-pub(crate) use self::registry::{SessionHandle, SessionRegistry, SharedBoardNames};
+pub(crate) use self::registry::{SessionHandle, SessionRegistry};
 use self::work_queue::WorkQueue;
 use crate::clock::Clock;
 use crate::config::get_core_count;
@@ -107,24 +107,8 @@ impl SessionHost {
         start: Instant,
         cancellation: CancellationToken,
     ) -> Arc<SessionHandle> {
-        self.spawn_session_for_names(connection, kind, options, start, cancellation, None)
-    }
-
-    /// Like [`SessionHost::spawn_session`]. `board_names` receives the peer's names of the boards that this device knows.
-    pub(crate) fn spawn_session_for_names(
-        self: &Arc<Self>,
-        connection: Connection,
-        kind: SessionKind,
-        options: SyncOptions,
-        start: Instant,
-        cancellation: CancellationToken,
-        board_names: Option<SharedBoardNames>,
-    ) -> Arc<SessionHandle> {
         self.writer.record_peer_name(connection.peer.device, &connection.peer.name);
         let handle = self.registry.register(&connection, kind, options, start, cancellation);
-        if let Some(names) = board_names {
-            handle.peer_board_names.get_or_init(|| names);
-        }
         self.tasks.spawn(driver::run_session(self.clone(), connection, handle.clone()));
         handle
     }

@@ -1,12 +1,12 @@
 //! The open sessions with their progress, and the totals of those that have ended.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use ridgesync_core::{BoardId, Progress, Session};
+use ridgesync_core::{Progress, Session};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -34,16 +34,6 @@ pub(crate) struct SessionHandle {
     start: Instant,
     pub(super) counts: Arc<ByteCounts>,
     state: watch::Sender<SessionState>,
-    /// Set before the session runs if it asks for the peer's names of the boards that this device knows.
-    pub(super) peer_board_names: OnceLock<SharedBoardNames>,
-}
-
-/// The board names that a session has received.
-#[derive(Clone, Default)]
-pub(crate) struct SharedBoardNames {
-    /// Whether the session asks only for the renames, in addition to its usual names.
-    pub has_only_renames: bool,
-    pub names: Arc<Mutex<Vec<(BoardId, String)>>>,
 }
 
 /// What changes during a session.
@@ -215,7 +205,6 @@ impl SessionRegistry {
             start,
             counts: connection.counts.clone(),
             state: watch::Sender::default(),
-            peer_board_names: OnceLock::new(),
         });
         let open = &mut self.sessions.lock().open;
         open.push(handle.clone());

@@ -9,6 +9,7 @@ mod crew;
 mod deferral;
 mod final_check;
 mod history_wait;
+mod labels;
 mod needs;
 mod neighborhood;
 mod receiver;
@@ -19,7 +20,6 @@ mod snapshots;
 mod steps;
 mod transfer;
 mod turns;
-mod unconfirmed_names;
 
 use std::collections::BTreeMap;
 
@@ -375,7 +375,7 @@ impl Fetch {
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
-        let takes_renames = inputs.config.requests_renames && !self.has_finished[RELAY];
+        let takes_renames = inputs.config.names && !self.has_finished[RELAY];
         let is_allowed = |stream| match stream {
             RENAMES => takes_renames,
             UNCONFIRMED_NAMES => has_named_boards,

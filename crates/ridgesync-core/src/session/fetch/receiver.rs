@@ -1,21 +1,19 @@
 //! One open request, and the state of its response.
 
 use super::cancellation::Received;
-use super::needs::UNCONFIRMED_NAMES;
+use super::labels::remove_incomparable_renames;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
-use super::unconfirmed_names::create_confirmation;
 use crate::codec::decode_dot_set;
-use crate::peer_cache::load_stamped_boards;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
-use crate::session::names::{collect_name_stamps, decode_names};
+use crate::session::names::decode_labels;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::state::StagingOptions;
-use crate::{BoardSet, Delivery, DotSet, MAX_BOARD_NAME_LENGTH, ProtocolPath, View};
+use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
 
 pub struct OpenStream {
     pub request: Request,
@@ -83,11 +81,6 @@ impl OpenStream {
     ) -> Result<(), SessionError> {
         if let Response::End { has_more } = response {
             self.deliver_buffered(&mut channel.deliveries);
-            if let (UNCONFIRMED_NAMES, Request::Renames(boards), false) =
-                (stream, &self.request, self.outcome.is_cancelled)
-            {
-                channel.deliveries.push(create_confirmation(Vec::new(), boards, &self.view.0, peer));
-            }
             (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
             return Ok(());
         }
@@ -201,46 +194,12 @@ impl OpenStream {
             (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
                 receiver.receive_slots(&frame)?
             }
-            (Response::Renames(renames), Request::Renames(_), _) if stream == UNCONFIRMED_NAMES => {
-                let names = renames.into_iter().map(|(board, stamp, name)| (board, Some(stamp), name));
-                let names = names.filter(|(_, _, name)| name.len() <= MAX_BOARD_NAME_LENGTH).collect();
-                channel.deliveries.push(create_confirmation(names, &BoardSet::default(), state, peer));
-            }
-            (Response::Names(bytes), Request::Names(_), _)
-                if stream == UNCONFIRMED_NAMES && !inputs.config.is_peer_archive =>
-            {
-                let (mut names, stamps) = decode_names(&bytes)?;
-                names.retain(|(board, _)| !stamps.contains_key(board));
-                channel.deliveries.push(Delivery::FirstNames(names));
-            }
-            (Response::Names(bytes), Request::Names(_), _) if stream == UNCONFIRMED_NAMES => {
-                let (names, stamps) = decode_names(&bytes)?;
-                let names = names
-                    .into_iter()
-                    .map(|(board, name)| (board, stamps.get(&board).copied(), name))
-                    .collect();
-                channel.deliveries.push(create_confirmation(names, &BoardSet::default(), state, peer));
-            }
-            (Response::Renames(renames), Request::Renames(_), _) => {
-                let known = collect_name_stamps(inputs);
-                let stamped = load_stamped_boards(inputs.store);
-                // A name of unknown age yields only to a peer that stores the board.
-                let is_comparable = |board| {
-                    known.contains_key(&board)
-                        || stamped.contains(board)
-                        || inputs.config.is_peer_archive
-                        || peer.active.contains(board)
-                };
-                let later = renames
-                    .into_iter()
-                    .filter(|(board, stamp, _)| is_comparable(*board) && Some(stamp) > known.get(board));
-                channel.peer_renames.extend(later.map(|(board, _, name)| (board, name)));
-            }
-            (Response::Names(bytes), Request::Names(_), _) => {
-                let (names, stamps) = decode_names(&bytes)?;
-                let boards = names.iter().map(|(board, _)| *board).collect();
-                channel.deliveries.push(Delivery::NameStamps(boards, stamps));
-                channel.deliveries.push(Delivery::Names(names))
+            (Response::Names(bytes), request @ (Request::Names(_) | Request::Renames(_)), _) => {
+                let mut labels = decode_labels(&bytes)?;
+                if matches!(request, Request::Renames(_)) {
+                    remove_incomparable_renames(&mut labels, inputs, peer);
+                }
+                channel.deliveries.push(Delivery::Labels(labels))
             }
             _ => return Err(SessionError::UnexpectedResponse(stream.0)),
         }

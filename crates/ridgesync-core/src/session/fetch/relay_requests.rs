@@ -1,13 +1,13 @@
 //! The requests for relay data: what other devices need from this one.
 
 use super::carried_snapshots::request_carried_snapshots;
+use super::labels::request_incomplete_labels;
 use super::needs::{
     ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, Situation,
     UNARCHIVED, UNCONFIRMED_NAMES,
 };
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
-use super::unconfirmed_names::request_unconfirmed_names;
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
 use crate::session::wire::{Entries, Inventory, Request, Stream};
@@ -24,16 +24,13 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
                 && round.get_request(stream) != Some(request))
     };
     match stream {
-        NAMES if round.is_due(stream) && config.requests_known_names => {
-            Some(Request::Names(Some(state.directory.clone().into())))
-        }
         // A board that was joined from the log has had no snapshot to bring its name.
         NAMES if !config.names && !situation.inputs.is_relaying() => round
             .is_due(stream)
             .then(|| Request::Names(Some(state.active.difference(&state.directory).into()))),
         // The peer's directory can arrive in two parts.
         NAMES => request_names(situation, inventory).filter(is_new),
-        UNCONFIRMED_NAMES => request_unconfirmed_names(situation).filter(is_new),
+        UNCONFIRMED_NAMES => request_incomplete_labels(situation).filter(is_new),
         RENAMES if round.is_due(stream) => {
             let boards = state.directory.difference(&state.active.difference(&state.hidden));
             Some(Request::Renames(boards.into()))

@@ -7,8 +7,8 @@ use crate::items::{BoardMap, BoardState};
 use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{Frame, SnapshotRun};
-use crate::state::{Origin, Piece, StagingOptions};
-use crate::{BoardId, BoardSet, DecodeError, Delivery, MAX_BOARD_NAME_LENGTH};
+use crate::state::{Label, Origin, Piece, StagingOptions};
+use crate::{BoardId, BoardSet, DecodeError, Delivery};
 
 /// Buffers the pieces of `boards` across the runs of a response, until a board's last piece arrives. Staging the first
 /// one discards the complete snapshot that it replaces.
@@ -35,7 +35,7 @@ pub struct SnapshotReceiver {
     open_pieces: VecDeque<(BoardId, Piece)>,
     /// What has not been handed to the replica.
     pieces: Vec<(BoardId, Piece)>,
-    names: Vec<(BoardId, String)>,
+    labels: Vec<(BoardId, Label)>,
 }
 
 impl SnapshotReceiver {
@@ -64,12 +64,12 @@ impl SnapshotReceiver {
             ranges: run.ranges.into_iter().map(|(board, start, end)| (board, (start, end))).collect(),
             open_pieces: VecDeque::new(),
             pieces: Vec::new(),
-            names: Vec::new(),
+            labels: Vec::new(),
         })
     }
 
-    pub fn receive_heads(&mut self, rows: Vec<(Option<String>, Vec<u8>)>) -> Result<(), DecodeError> {
-        for (name, heads) in rows {
+    pub fn receive_heads(&mut self, rows: Vec<(Option<Label>, Vec<u8>)>) -> Result<(), DecodeError> {
+        for (label, heads) in rows {
             let board = self
                 .later_boards
                 .pop_front()
@@ -78,8 +78,7 @@ impl SnapshotReceiver {
             let heads = decode_heads(&heads, &self.origin.cut)?;
             let piece = Piece { origin_id: self.origin_id, heads, start, end, slots: BoardState::default() };
             self.open_pieces.push_back((board, piece));
-            self.names
-                .extend(name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name)));
+            self.labels.extend(label.filter(Label::is_valid).map(|label| (board, label)));
         }
         Ok(())
     }
@@ -118,7 +117,7 @@ impl SnapshotReceiver {
 
     pub fn deliver_pieces(&mut self, deferred: &mut DeferredPieces, deliveries: &mut Vec<Delivery>) {
         if !self.pieces.is_empty() {
-            deliveries.push(Delivery::Names(std::mem::take(&mut self.names)));
+            deliveries.push(Delivery::Labels(std::mem::take(&mut self.labels)));
         }
         for (board, piece) in self.pieces.extract_if(.., |(board, _)| deferred.boards.contains(*board)) {
             let (buffered, is_last) = (deferred.deliveries.entry(board).or_default(), piece.end.is_none());

@@ -326,7 +326,7 @@ impl Reply {
                 self.dots = if stream.is_urgent() { dots } else { DotSet::new() };
             }
             Request::Renames(boards) => {
-                self.queue_responses(encode_renames(inputs, boards), SentCounts::default())
+                self.queue_responses(encode_renames(state, boards), SentCounts::default())
             }
             Request::Names(boards) => {
                 let known = peer.inventory.as_ref().and_then(|inventory| inventory.directory.as_ref());
@@ -336,7 +336,7 @@ impl Reply {
                         known.map_or(state.directory.clone(), |known| state.directory.difference(known))
                     }
                 };
-                self.queue_responses(encode_names(inputs, &boards), SentCounts::default());
+                self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }
         }
         (self.request, self.membership) = (None, None);

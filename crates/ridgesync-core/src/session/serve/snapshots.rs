@@ -1,13 +1,12 @@
 //! Sends snapshots: state transfers from the empty cut.
 
-use std::cell::LazyCell;
 use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
 use crate::items::BoardMap;
-use crate::peer_cache::{CacheKey, load_name_stamps};
+use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
@@ -15,7 +14,7 @@ use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
-use crate::state::{BoardSource, Defect, Origin, Piece, STORE_FORMAT_VERSION};
+use crate::state::{BoardSource, Defect, Label, Origin, Piece, STORE_FORMAT_VERSION};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -39,7 +38,8 @@ pub struct SnapshotSource {
 /// A range of one board's item ids.
 struct Part {
     board: BoardId,
-    name: Option<String>,
+    /// Only a board's first part has it.
+    label: Option<Label>,
     piece: Piece,
     /// Whether it is the slots of one id, which are large. Other writes to the board do not change its frame, so its chunks resume.
     is_large: bool,
@@ -135,16 +135,10 @@ impl SnapshotSource {
             }
         }
         let mut parts = VecDeque::new();
-        let name_stamps = LazyCell::new(|| load_name_stamps(inputs.store));
         for (board, pieces, defect) in boards {
-            // A peer that has the board needs only its first name, which shows if a rename is written off.
-            let mut name = if request.held_boards.contains(board) {
-                state.get_first_name(board).filter(|_| !name_stamps.contains_key(&board)).map(str::to_owned)
-            } else {
-                state.names.get(&board).map(|name| name.to_string())
-            };
+            let mut label = Some(state.collect_label(board));
             for (piece, is_large) in pieces.into_iter().flat_map(divide_piece) {
-                parts.push_back(Part { board, name: name.take(), piece, is_large, defect });
+                parts.push_back(Part { board, label: label.take(), piece, is_large, defect });
             }
         }
         let cache_key = (!peer.partial_frames.is_empty()).then_some(CacheKey::LargePiece(inputs.config.peer));
@@ -259,7 +253,7 @@ impl Source for SnapshotSource {
             let begun_count =
                 parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
             let describe_part = |part: Part| {
-                (part.name, encode_heads(&part.piece.heads, &self.origins[&part.piece.origin_id].cut))
+                (part.label, encode_heads(&part.piece.heads, &self.origins[&part.piece.origin_id].cut))
             };
             let heads: Vec<_> = parts.drain(..begun_count).map(describe_part).collect();
             let heads = (!heads.is_empty()).then_some(Response::BoardHeads(heads));

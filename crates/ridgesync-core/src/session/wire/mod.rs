@@ -292,9 +292,9 @@ pub(super) enum Request {
     CatchUp(CatchUp),
     Snapshots(Snapshots),
     Entries(Entries),
-    /// Asks for the names of these boards, or else of those outside the directory of the requester's inventory.
+    /// Asks for the labels of these boards, or else of those outside the directory of the requester's inventory.
     Names(Option<SetRef<BoardSet>>),
-    /// Asks for the latest known rename of each of these boards that has one.
+    /// Asks for the labels of those of these boards that have been renamed.
     Renames(SetRef<BoardSet>),
 }
 
@@ -379,8 +379,8 @@ pub(super) enum Response {
     Transfer(Transfer),
     /// Opens snapshots at one cut.
     Snapshots(SnapshotRun),
-    /// The name and the heads of each of the next boards of the snapshots.
-    BoardHeads(Vec<(Option<String>, Vec<u8>)>),
+    /// The label and the heads of each of the next boards of the snapshots.
+    BoardHeads(Vec<(Option<crate::state::Label>, Vec<u8>)>),
     /// Whole entries that imply no coverage.
     Entries(Frame),
     /// Entries of a step in stamp order, whole or trimmed.
@@ -388,7 +388,7 @@ pub(super) enum Response {
     Step(Step),
     /// The next slots of a state transfer or of snapshots.
     Slots(Frame),
-    /// `(board, name)` pairs under zstd.
+    /// `(board, label)` pairs under zstd.
     Names(Vec<u8>),
     /// A part of a long serialized `Response` with a frame.
     Chunk(Chunk),
@@ -396,7 +396,6 @@ pub(super) enum Response {
     End {
         has_more: bool,
     },
-    Renames(Vec<(BoardId, Stamp, String)>),
     /// Opens an upload whose encoder names the receiver's slots by hashes.
     SlotHashes,
 }

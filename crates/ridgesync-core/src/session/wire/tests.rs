@@ -1,6 +1,8 @@
 use proptest::prelude::*;
 
 use super::*;
+use crate::items::BoardUpdate;
+use crate::state::{Label, NameOrigin};
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
 /// The reports come last.
@@ -136,7 +138,17 @@ fn list_messages() -> Vec<Message> {
             ranges: vec![(BoardId(5), "a".into(), Some("b".into()))],
             defect: Some(crate::state::Defect::Unverified),
         })),
-        respond(Response::BoardHeads(vec![(Some("a".into()), bytes())])),
+        respond(Response::BoardHeads(vec![(
+            Some(Label {
+                first_name: Some((NameOrigin::Confirmed, "a".into())),
+                ..Label::from_update(
+                    stamp,
+                    BoardUpdate { name: Some("b"), closed: Some(true) },
+                    Some(Default::default()),
+                )
+            }),
+            bytes(),
+        )])),
         respond(Response::Entries(Frame::Bulk(bytes()))),
         respond(Response::StepEntries(Frame::Bulk(bytes()))),
         respond(Response::Step(Step {
@@ -167,7 +179,6 @@ fn list_messages() -> Vec<Message> {
         Message::RepairedCut(refer(1)),
         Message::RelayPaused(true),
         request(Request::Renames(refer(1))),
-        respond(Response::Renames(vec![(BoardId(7), Stamp(9), "A".to_owned())])),
         Message::DeviceNameRequest(vec![DeviceId(7)]),
         Message::DeviceNames(vec![(DeviceId(7), "A".to_owned())]),
         Message::AckRequest(vec![0]),
