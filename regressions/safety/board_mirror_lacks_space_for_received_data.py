@@ -14,7 +14,7 @@ from support.meetings import complete_join, sync_own_boards
 from support.operations import build_draw, build_large_task, build_supply
 from support.volumes import Volume
 
-TIMEOUT_S = 30
+MAX_WAIT_S = 30
 
 fleet = Fleet()
 volume = Volume(fleet, "tablet", size_mib=64)
@@ -43,7 +43,7 @@ check_condition(
     f"the tablet showed the count {shown_count}, and shows {count} after its rebuild",
 )
 filler_path.unlink(missing_ok=True)
-deadline = time.monotonic() + TIMEOUT_S
+deadline = time.monotonic() + MAX_WAIT_S
 while tablet.get_status()["disk"]["is_full"] and time.monotonic() < deadline:
     time.sleep(0.2)
 sync_own_boards(tablet, mate)

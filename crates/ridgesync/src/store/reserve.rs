@@ -80,6 +80,11 @@ impl Reserve {
         Ok(())
     }
 
+    /// The free bytes of the disk, or `u64::MAX` if they are unknown. A quota does not show in them.
+    pub(super) fn measure_free_space(&self) -> u64 {
+        fs4::available_space(&self.path).unwrap_or(u64::MAX)
+    }
+
     /// Whether `length` bytes can be allocated. Releases the reserve.
     pub(super) fn has_space(&mut self, length: u64) -> bool {
         fs4::available_space(&self.path).is_ok_and(|free_length| free_length >= length)

@@ -78,8 +78,10 @@ enum Medium {
     Disk,
     /// A recovery is filling a database in memory.
     Memory,
-    /// That recovery has ended. A further write would not be durable.
-    ReadOnlyMemory,
+    /// That recovery has ended, with `free_length` bytes left on the disk. A further write would not be durable.
+    ReadOnlyMemory {
+        free_length: u64,
+    },
 }
 
 #[derive(Clone, Default)]
@@ -224,9 +226,12 @@ impl StoreWriter {
         self.medium != Medium::Disk
     }
 
-    /// The database, its write-ahead log and a second save point each need up to its length.
+    /// The database, its write-ahead log and a second save point each need up to its length. They can need less,
+    /// so a rebuild is also tried whenever the free space has grown by half of that length.
     pub(super) fn can_move_to_disk(&mut self) -> bool {
-        self.is_in_memory() && self.reserve.has_space(3 * self.database_length + MIN_REBUILD_LENGTH)
+        let Medium::ReadOnlyMemory { free_length } = self.medium else { return false };
+        let length = (3 * self.database_length).min(free_length.saturating_add(self.database_length / 2));
+        self.reserve.has_space(length + MIN_REBUILD_LENGTH)
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -254,7 +259,7 @@ impl StoreWriter {
         let begun = match &self.transaction {
             DatabaseTransaction::Failed(error) => return Err(error.clone()),
             DatabaseTransaction::Open => Ok(()),
-            DatabaseTransaction::Idle if self.medium == Medium::ReadOnlyMemory => {
+            DatabaseTransaction::Idle if matches!(self.medium, Medium::ReadOnlyMemory { .. }) => {
                 return Err(StoreError::Full);
             }
             DatabaseTransaction::Idle => execute(&self.connection, "BEGIN IMMEDIATE"),
@@ -347,7 +352,7 @@ impl StoreWriter {
 
     pub(super) fn end_recovery(&mut self) {
         if self.is_in_memory() {
-            self.medium = Medium::ReadOnlyMemory;
+            self.medium = Medium::ReadOnlyMemory { free_length: self.reserve.measure_free_space() };
             return;
         }
         self.is_recovering = false;
