@@ -1,5 +1,7 @@
 """A campaign in which a restored tablet repeats requests that its backup lacks. Each must count once."""
 
+from collections import Counter
+
 from campaign import Campaign, Profile
 from client import Client
 from fleet import Fleet, require
@@ -7,6 +9,7 @@ from history import Items
 
 # A supply has at most 1,024 counters.
 MAX_REQUEST_COUNT = 1_000
+MAX_HISTORY_LENGTH = 10_000
 REPEATED_REQUEST_PROFILES = {"repeated-requests": Profile(1, ("restore",), ("tablet0", "tablet1", "tablet2"))}
 
 
@@ -65,15 +68,29 @@ class RepeatedRequestCampaign(Campaign):
         self.injector.inject_fault("restore", self.victims)
         super().inject_random_fault()
 
+    def count_listed_requests(self, board: str) -> Counter[str]:
+        """The number of changes of each counter in the archive's history, which omits void copies."""
+        path = f"/v1/boards/{board}/item/history?id=draws&limit={MAX_HISTORY_LENGTH}"
+        history = self.archives[0].call("GET", path)
+        require(history["previous"] is None, f"request_id: the history of draws on {board} has several pages")
+        operations = (operation for change in history["changes"] for operation in change["ops"])
+        return Counter(operation["counter"] for operation in operations if operation["op"] == "add")
+
     def wait_for_convergence(self) -> dict[str, Items]:
         boards = super().wait_for_convergence()
         for client, archived in self.archived_requests.items():
             (board,) = client.pinned_boards
             counters = boards[board]["draws"]["counters"]
+            listed_counts = self.count_listed_requests(board)
             for index in range(self.request_counts[client]):
                 count, expected = counters.get(str(index), 0), [1] if index in archived else [0, 1]
                 message = (
                     f"request_id: request {index} of {client.node.name} counts {count}, expected {expected}"
                 )
                 require(count in expected, message)
+                require(
+                    listed_counts[str(index)] == count,
+                    f"request_id: history lists request {index} of {client.node.name} "
+                    f"{listed_counts[str(index)]} times, expected {count}",
+                )
         return boards

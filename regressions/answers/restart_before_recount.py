@@ -1,12 +1,12 @@
 """Expected: a retried draw counts once, also if the tablet restarted and then replaced the supply (A5).
-Open: each own create under another writer counts as a retried one.
+0.5.0: each own create under another writer counts as a retried one.
 """
 
 from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
 from support.meetings import complete_meeting, sync_through
 from support.operations import build_delete, build_draw, build_supply
-from support.restored_tablet import RestoredTablet
+from support.restored_tablet import RestoredTablet, discard_request_ids
 
 scenario = RestoredTablet()
 fleet, archive, tablet, mate = scenario.fleet, scenario.archive, scenario.tablet, scenario.mate
@@ -22,6 +22,7 @@ tablet.commit_operations(build_delete(first, "hose"), build_supply(first, count=
 complete_meeting(tablet, archive)
 complete_meeting(mate, archive, metered=True)
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 tablet.commit_operations(build_draw(first, 5), request_id="draw")

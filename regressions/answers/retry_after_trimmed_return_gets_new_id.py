@@ -1,6 +1,6 @@
 """Expected: once a restored tablet shows its own later transaction again, a retry of its `request_id` returns the first
 id (O4, A5).
-Open: a transaction that has returned trimmed has no request hash, so the retry commits again and is undone later.
+0.5.0: a transaction that has returned trimmed has no request hash, so the retry commits again and is undone later.
 """
 
 from support.case import IS_CONTROL, check_condition

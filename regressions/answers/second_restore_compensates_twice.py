@@ -1,4 +1,4 @@
-"""Expected: a device that has shown a draw keeps showing it (G5, A5). Open: a tablet that is restored again, and gets
+"""Expected: a device that has shown a draw keeps showing it (G5, A5). 0.5.0: a tablet that is restored again, and gets
 both commits of a request back without their compensation, writes a second one. Until the tablet has both compensations,
 a device with both shows no draw at all.
 """

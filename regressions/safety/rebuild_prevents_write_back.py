@@ -9,7 +9,7 @@ from support.clocks import set_persistent_clocks
 from support.damage import damage_state_row
 from support.meetings import complete_meeting, sync_through
 from support.operations import build_set
-from support.restored_tablet import RestoredTablet
+from support.restored_tablet import RestoredTablet, discard_request_ids
 
 scenario = RestoredTablet()
 tablet, mate, board = scenario.tablet, scenario.mate, scenario.boards[0]
@@ -20,6 +20,7 @@ complete_meeting(tablet, scenario.archive)
 complete_meeting(mate, scenario.archive, metered=True)
 mate.commit_operations(build_set(board, "task", status="done"))
 set_persistent_clocks(scenario.fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 tablet.commit_operations(build_set(board, "task", status="started"), request_id="start")

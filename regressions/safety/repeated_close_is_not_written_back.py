@@ -10,6 +10,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create
+from support.restored_tablet import discard_request_ids
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
@@ -23,6 +24,7 @@ update_board(archive, board, closed=False)
 # An uplink carries archived transactions trimmed. In the control the link is local, and carries them whole.
 complete_meeting(mate, archive, metered=not IS_CONTROL)
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 info = get_board_info(tablet, board)

@@ -1,5 +1,5 @@
 """Expected: a repeated `request_id` writes nothing, also once its item is deleted (A5, O4).
-Open: a restored tablet that has the first transaction back only trimmed creates the item again, and that stays.
+0.5.0: a restored tablet that has the first transaction back only trimmed creates the item again, and that stays.
 """
 
 from support.case import check_condition

@@ -7,6 +7,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move
+from support.restored_tablet import discard_request_ids
 from support.upgrades import upgrade_nodes, use_previous_release
 
 if not IS_CONTROL:
@@ -24,6 +25,7 @@ complete_meeting(tablet, archive)
 complete_meeting(mate, archive, metered=True)
 mate.commit_operations(build_move(second, "task", first))
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 tablet.commit_operations(build_move(first, "task", second), request_id="move")

@@ -1,5 +1,5 @@
 """Expected: a repeated request that replaces a supply keeps the later draws (A5, I7).
-Open: a retry that has created an item stays, with its delete.
+0.5.0: a retry that has created an item stays, with its delete.
 """
 
 from support.case import check_condition

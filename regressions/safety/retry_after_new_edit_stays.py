@@ -1,5 +1,5 @@
 """Expected: a repeated `request_id` writes nothing (A5).
-Open: a retry before any meeting stays if it has overwritten an edit from after the restore. A first commit after that
+0.5.0: a retry before any meeting stays if it has overwritten an edit from after the restore. A first commit after that
 edit, and a retry from a slow clock, leave the same entries.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a retry does not overwrite an edit that followed its first commit (A5, G7).
-Open: if the tablet's clock was slow at the first commit, the retry stays over the tablet's own later edit.
+0.5.0: if the tablet's clock was slow at the first commit, the retry stays over the tablet's own later edit.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a retry does not overwrite an item that has taken the id since its first commit (A5).
-Open: it stays if the tablet shows the new item, but not the first commit.
+0.5.0: it stays if the tablet shows the new item, but not the first commit.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a retry does not overwrite an edit that followed its first commit (A5).
-Open: it stays if several tasks of 0.3.0 have that id, and one has moved.
+0.5.0: it stays if several tasks of 0.3.0 have that id, and one has moved.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a retry from a slow clock does not cancel the first commit's draw on the live supply (A5, G7).
-Open: a first commit that followed an earlier restore counts as the retry.
+0.5.0: a first commit that followed an earlier restore counts as the retry.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: retries from a slow clock do not overwrite the edit that followed a first commit (A5, G7).
-Open: a first commit is marked as the retry, which blocks the write-back of the whole task.
+0.5.0: a first commit is marked as the retry, which blocks the write-back of the whole task.
 """
 
 from support.case import IS_CONTROL, check_condition

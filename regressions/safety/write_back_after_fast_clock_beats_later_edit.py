@@ -9,6 +9,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move, build_set
+from support.restored_tablet import discard_request_ids
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
@@ -33,6 +34,7 @@ complete_meeting(mate, archive, metered=True)
 set_persistent_clocks(fleet, 300)
 mate.commit_operations(*build_transition("started", "open"))
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 tablet.commit_operations(*build_transition("open", "started"), request_id="start")

@@ -7,7 +7,7 @@ from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_delete, build_move, build_set
-from support.restored_tablet import RestoredTablet
+from support.restored_tablet import RestoredTablet, discard_request_ids
 
 scenario = RestoredTablet()
 fleet, archive, tablet, mate = scenario.fleet, scenario.archive, scenario.tablet, scenario.mate
@@ -21,6 +21,7 @@ mate.commit_operations(build_create(first, "task", {"status": "open"}))
 mover = add_holder(fleet, "mover", mate, *scenario.boards)
 mover.commit_operations(build_set(first, "task", status="started"), build_move(first, "task", second))
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 if IS_CONTROL:

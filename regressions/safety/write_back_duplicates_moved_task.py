@@ -8,6 +8,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_delete, build_move
+from support.restored_tablet import discard_request_ids
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
@@ -21,6 +22,7 @@ complete_meeting(tablet, archive)
 complete_meeting(mate, archive, metered=not IS_CONTROL)
 mate.commit_operations(build_create(source, "task", {"title": "new"}))
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 assert tablet.read_items(source)["task"]["fields"] == {"title": "new"}

@@ -9,6 +9,7 @@ from support.clocks import DAY_S, set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_set
+from support.restored_tablet import discard_request_ids
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
@@ -24,6 +25,7 @@ complete_meeting(mate, archive, metered=True)
 mate.send_request("PUT", "/v1/clock", {"offset_s": 0 if IS_CONTROL else DAY_S})
 mate.commit_operations(build_set(board, "task", status="started"))
 set_persistent_clocks(fleet, 600)
+discard_request_ids(mate)
 tablet.restore_backup(backup)
 sync_through(mate, tablet)
 tablet.commit_operations(build_set(board, "task", status="open"), request_id="open")

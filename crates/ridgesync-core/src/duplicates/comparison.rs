@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use crate::items::{Birth, BoardUpdate, Effect, SliceOperation, ValueRef, parse_slice};
+use crate::items::{Birth, BoardUpdate, Effect, SliceOperation, ValueRef, parse_slice, strip_suffix};
 use crate::{BoardId, EntryRef, Stamp};
 
 /// A part of a request that does not depend on the state in which it is committed.
@@ -43,7 +43,10 @@ fn collect_arguments(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Argument<'_>)> {
     let mut arguments = BTreeSet::new();
     for (board, operation) in list_operations(entry) {
         let listed = list_arguments(board, &operation, operation.get_stamp(entry.stamp));
-        arguments.extend(listed.into_iter().map(|argument| (operation.item, argument)));
+        // One id with a suffix can name an item with that id, or one whose id is its stem.
+        let stem =
+            std::iter::successors(Some(operation.item), |id| strip_suffix(id)).last().unwrap_or_default();
+        arguments.extend(listed.into_iter().map(|argument| (stem, argument)));
     }
     arguments
 }

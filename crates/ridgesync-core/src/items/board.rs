@@ -394,7 +394,7 @@ impl BoardState {
 
 /// `id` without its last bytes, if those have the form of a suffix.
 #[inline]
-pub(super) fn strip_suffix(id: &[u8]) -> Option<&[u8]> {
+pub(crate) fn strip_suffix(id: &[u8]) -> Option<&[u8]> {
     let length = id.len().checked_sub(SUFFIX_LENGTH).filter(|&length| id[length] == b'~')?;
     Some(&id[..length])
 }

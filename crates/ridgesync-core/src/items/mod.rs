@@ -42,6 +42,7 @@ mod unjoined_copies;
 mod value;
 mod void_versions;
 
+pub(crate) use board::strip_suffix;
 pub use board::{BoardMap, BoardState, apply_entry};
 pub use coalesce::coalesce_entries;
 pub(crate) use coalesce::prefetch_slots;

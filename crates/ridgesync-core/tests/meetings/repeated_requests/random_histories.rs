@@ -175,7 +175,7 @@ impl History {
         let mut counted = Vec::new();
         for (&index, dots) in &self.commits {
             let Some(first) = dots.iter().find(|dot| view.visible_cut().contains(**dot)) else { continue };
-            assert_eq!(self.collect_counts(HUB, index), BTreeSet::from([1]), "request {index}");
+            assert_eq!(self.collect_counts(HUB, index), BTreeSet::from([1]), "{:?}", self.requests[index]);
             assert!(self.has_wrong_clocks || !view.excluded_dots().contains(*first), "request {index}");
             counted.extend(dots.iter().filter(|dot| !view.excluded_dots().contains(**dot)));
         }
