@@ -107,15 +107,16 @@ fn find_rounded_value(number: &str) -> Option<f64> {
         return None;
     }
     let value = number.parse::<f64>().ok().filter(|value| value.is_finite())?;
-    if !number.contains(['.', 'e', 'E']) {
-        return (format!("{value:.0}") != number).then_some(value);
+    let is_integer = !number.contains(['.', 'e', 'E']);
+    if is_integer && format!("{value:.0}") != number {
+        return Some(value);
     }
     let digits = list_significant_digits(number);
     if digits == list_significant_digits(&format!("{value:e}")) {
         return None;
     }
     // `printf("%.17g", 0.1)` gives 0.10000000000000001, which names the same `f64` as 0.1.
-    let is_long_form = u16::try_from(digits.len()).is_ok_and(|digit_count| {
+    let is_long_form = !is_integer && u16::try_from(digits.len()).is_ok_and(|digit_count| {
         let precision = usize::from(digit_count.saturating_sub(1)).min(1000);
         digits == list_significant_digits(&format!("{value:.precision$e}"))
     });
