@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Writes README.md from each entry's title and optional `> summary` line. With --check, fails if it is outdated."""
+"""Writes README.md from each entry's title and optional `> summary` line."""
 
 import argparse
 import sys
@@ -9,12 +9,14 @@ JOURNAL_DIRECTORY = Path(__file__).resolve().parent
 TEMPLATE = """\
 # Journal
 
-Figures and names are those of each entry's time. The [manual](../README.md#documentation) describes the present.
+Figures and names are those of each entry's time.
+The [manual](../README.md#documentation) describes the present.
 `journal/generate_index.py` writes this page.
 
 ## Decisions
 
-One entry per design decision: the problem, the options with their numbers, and what failed. **Superseded** marks a design that the code no longer has.
+One entry per design decision: the problem, the options with their numbers, and what failed.
+**Superseded** marks a design that the code no longer has.
 
 | entry | decision |
 |---|---|
@@ -22,7 +24,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 ## Bugs
 
-Each file begins with the common cause of its area. Each section is one bug: who found it, how it showed, its cause, its fix and its test.
+Each file begins with the common cause of its area.
+Each section is one bug: who found it, how it showed, its cause, its fix and its test.
 Ids such as K1 are those of the review of 0.4.0.
 
 | area | bugs |
@@ -51,7 +54,7 @@ def format_index() -> str:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--check", action="store_true")
+    parser.add_argument("--check", action="store_true", help="only fail if README.md is outdated")
     index_path = JOURNAL_DIRECTORY / "README.md"
     if not parser.parse_args().check:
         index_path.write_text(format_index(), encoding="utf-8")

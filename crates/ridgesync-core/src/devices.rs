@@ -1,7 +1,10 @@
 //! An archive's view of the fleet: each device's last contact, and who shows a transaction.
 
+mod task_locations;
+
 use serde::{Deserialize, Serialize};
 
+use self::task_locations::{find_carrying_entries, locate_tasks};
 use crate::arrivals::{find_arrival, load_row};
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
@@ -26,13 +29,15 @@ pub struct DeviceContact {
     pub board_count: Option<u64>,
 }
 
-/// The devices that have reported storing a board of a transaction. Each list is ascending.
+/// The devices that have reported storing a board of a transaction, or one that has its task now. Each list is ascending.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holders {
     /// Those that are known to show it.
     pub shown: Vec<DeviceId>,
     /// The others, which may show it or not.
     pub unconfirmed: Vec<DeviceId>,
+    /// The id of each of its tasks that is not deleted, and the board that has it now.
+    pub tasks: Vec<(String, BoardId)>,
 }
 
 impl View {
@@ -93,10 +98,20 @@ impl View {
         contacts.into_values().collect()
     }
 
+    /// The other archives that this device has met and that are not revoked, each with the time of the last meeting.
+    pub fn list_met_archives(&self) -> impl Iterator<Item = (DeviceId, u64)> {
+        let archives = self
+            .0
+            .meetings
+            .iter()
+            .filter(|(device, (_, is_archive))| *is_archive && !self.is_revoked(**device));
+        archives.map(|(&device, &(met_s, _))| (device, met_s))
+    }
+
     /// The holders of `transaction` on an archive, or `None` if it does not show that transaction.
     ///
     /// A holder is known to show it if it is the author, or if its boards have everything that this archive had after
-    /// the transaction's arrival.
+    /// the transaction's arrival. Where a task has moved since, they must also have what brought it and its values there.
     pub fn list_holders(
         &self,
         store: &dyn StoreReader,
@@ -105,7 +120,7 @@ impl View {
         self.list_board_holders(store, transaction, None)
     }
 
-    /// Like [`View::list_holders`]. With `board`, it lists only the holders of that board of the transaction.
+    /// Like [`View::list_holders`]. With `board`, it lists only the holders of that board, and of its tasks.
     pub fn list_board_holders(
         &self,
         store: &dyn StoreReader,
@@ -120,14 +135,23 @@ impl View {
         }
         let transaction = self.0.find_counted_copy(transaction);
         let is_selected = |other: &BoardId| board.is_none_or(|board| board == *other);
-        let (state, mut touched) = (&self.0, None::<BoardSet>);
+        let (state, mut entry) = (&self.0, None);
         if state.visible.contains(transaction) {
-            let dots = [transaction].into_iter().collect();
-            store.scan_dots(&dots, &mut |entry| {
-                touched = Some(entry.slices().map(|(board, _)| board).filter(is_selected).collect())
+            store.scan_dots(&[transaction].into_iter().collect(), &mut |stored| {
+                entry = Some(stored.to_entry())
             })?;
         }
-        let Some(touched) = touched else { return Ok(None) };
+        let Some(entry) = entry else { return Ok(None) };
+        let mut tasks = locate_tasks(state, entry.as_ref());
+        tasks.retain(|task| is_selected(&task.written_board) || is_selected(&task.board));
+        let written_boards = entry.as_ref().slices().map(|(board, _)| board).filter(is_selected);
+        let touched: BoardSet = written_boards.chain(tasks.iter().map(|task| task.board)).collect();
+        // What a holder of each board needs besides the transaction. `None` confirms nobody.
+        let unrepaired = tasks.iter().filter(|task| task.has_moved && task.awaits_repair);
+        let mut required_arrivals = Vec::from_iter(unrepaired.map(|task| (task.board, None, None)));
+        for (board, dot) in find_carrying_entries(state, store, transaction, &tasks)? {
+            required_arrivals.push((board, Some(dot.writer.device()), find_arrival(store, dot)?));
+        }
         let (arrival, mut holders) = (find_arrival(store, transaction)?, Holders::default());
         for (&device, stored) in state.reports.iter().filter(|(device, _)| !self.is_revoked(**device)) {
             let boards: BoardSet = load_row(store, CacheKey::ReportedBoards(device))?;
@@ -140,10 +164,15 @@ impl View {
                 continue;
             }
             let age = stored.report.age.filter(|age| age.archive == state.device && stored.has_profile());
-            let is_shown = device == transaction.writer.device()
-                || arrival.zip(age).is_some_and(|(arrival, age)| arrival.precedes(age));
+            let has_entry = |author, arrival: Option<crate::arrivals::Arrival>| {
+                author == Some(device) || arrival.zip(age).is_some_and(|(arrival, age)| arrival.precedes(age))
+            };
+            let mut required = required_arrivals.iter().filter(|(board, ..)| boards.contains(*board));
+            let is_shown = has_entry(Some(transaction.writer.device()), arrival)
+                && required.all(|&(_, author, arrival)| has_entry(author, arrival));
             if is_shown { &mut holders.shown } else { &mut holders.unconfirmed }.push(device);
         }
+        holders.tasks = tasks.iter().map(|task| (task.slot.id().to_owned(), task.board)).collect();
         Ok(Some(holders))
     }
 }

@@ -97,6 +97,11 @@ impl View {
             .collect();
         peers.sort_by_key(|peer| std::cmp::Reverse(peer.last_met_s));
         let missing = if state.is_archive { self.find_missing(store)? } else { DotSet::new() };
+        // An archive stores its own entries before they count as archived.
+        let is_known_archive = |device| {
+            state.meetings.get(&device).is_some_and(|(_, is_archive)| *is_archive)
+                || state.ages.iter().any(|(age, _)| age.archive == device)
+        };
         let describe_range =
             |range: DotRange| MissingTransactions { first: range.first_dot(), last: range.last_dot() };
         Ok(ReplicaStatus {
@@ -120,7 +125,7 @@ impl View {
                 false => state
                     .whole
                     .difference(&state.archived)
-                    .filter_devices(|device| device != state.device)
+                    .filter_devices(|device| device != state.device && !is_known_archive(device))
                     .count_dots(),
             },
             current_as_of_s: self.get_current_as_of_s(),

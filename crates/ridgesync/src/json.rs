@@ -116,10 +116,11 @@ fn find_rounded_value(number: &str) -> Option<f64> {
         return None;
     }
     // `printf("%.17g", 0.1)` gives 0.10000000000000001, which names the same `f64` as 0.1.
-    let is_long_form = !is_integer && u16::try_from(digits.len()).is_ok_and(|digit_count| {
-        let precision = usize::from(digit_count.saturating_sub(1)).min(1000);
-        digits == list_significant_digits(&format!("{value:.precision$e}"))
-    });
+    let is_long_form = !is_integer
+        && u16::try_from(digits.len()).is_ok_and(|digit_count| {
+            let precision = usize::from(digit_count.saturating_sub(1)).min(1000);
+            digits == list_significant_digits(&format!("{value:.precision$e}"))
+        });
     (!is_long_form).then_some(value)
 }
 

@@ -44,7 +44,7 @@ pub use node::Node;
 pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;
 pub use status::{
-    DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, Totals,
-    TransactionHolders, WaitingCounts,
+    DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, TaskLocation,
+    Totals, TransactionHolders, WaitingCounts,
 };
 pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};

@@ -247,7 +247,13 @@ fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: 
 fn sort_slots(slots: &mut Vec<&Slot>, name: &str, is_descending: bool) {
     let compute_key = |slot: &Slot| {
         let data = slot.parse();
-        SortKey::new(find_count(&data, name).unwrap_or_else(|| find_field(&data, name)), Accents::Ignore)
+        match SortKey::new(
+            find_count(&data, name).unwrap_or_else(|| find_field(&data, name)),
+            Accents::Ignore,
+        )? {
+            SortKey::Text(text) => Some(SortKey::Text(build_natural_key(&text))),
+            key => Some(key),
+        }
     };
     let mut keyed: Vec<_> = slots.drain(..).map(|slot| (compute_key(slot), slot)).collect();
     keyed.sort_by(|(left, _), (right, _)| match (left, right) {
@@ -258,6 +264,20 @@ fn sort_slots(slots: &mut Vec<&Slot>, name: &str, is_descending: bool) {
         _ => left.is_none().cmp(&right.is_none()),
     });
     slots.extend(keyed.into_iter().map(|(_, slot)| slot));
+}
+
+/// Puts its length before each run of digits in `text`, so that `crew 9` sorts before `crew 13`.
+fn build_natural_key(text: &str) -> String {
+    let (mut key, mut rest) = (String::with_capacity(text.len() + 2), text);
+    while let Some(start) = rest.find(|character: char| character.is_ascii_digit()) {
+        let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
+        let digits = rest[start..end].trim_start_matches('0');
+        key.push_str(&rest[..start]);
+        key.extend(['0', u8::try_from(digits.len()).unwrap_or(u8::MAX).into()]);
+        key.push_str(digits);
+        rest = &rest[end..];
+    }
+    key + rest
 }
 
 #[derive(PartialEq, PartialOrd)]

@@ -21,6 +21,9 @@ pub struct NodeStatus {
     #[serde(flatten)]
     #[schema(value_type = crate::schemas::ReplicaStatus)]
     pub replica: ReplicaStatus,
+    /// On an archive, the oldest last meeting with another archive to which it has no responsive session. It can lack what
+    /// that one has received since.
+    pub archive_disconnected_since_s: Option<u64>,
     /// Where peers connect.
     #[schema(value_type = String)]
     pub listen_address: SocketAddr,
@@ -83,6 +86,20 @@ pub struct TransactionHolders {
     pub shown: Vec<String>,
     /// The others, which may show it or not.
     pub unconfirmed: Vec<String>,
+    /// Where its tasks are now. The holders of those boards are listed too.
+    pub tasks: Vec<TaskLocation>,
+    /// `false` if devices may report to another archive, or this one lacks transactions. More devices can then be holders.
+    pub is_complete: bool,
+}
+
+/// The board that has a task now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct TaskLocation {
+    /// The task's id there.
+    pub item: String,
+    /// The board.
+    #[schema(value_type = String)]
+    pub board: ridgesync_core::BoardId,
 }
 
 /// Why a live peer has no session.

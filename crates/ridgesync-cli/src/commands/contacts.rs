@@ -1,11 +1,14 @@
 //! `ridgesync contacts` and `ridgesync holders`: an archive's view of the fleet.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use ridgesync::core::Dot;
 use ridgesync::http::client::Client;
 use serde_json::json;
 
-use crate::output::{Output, format_list, format_time};
+use crate::directory::Directory;
+use crate::output::{Output, escape_controls, format_list, format_time};
 
 #[derive(clap::Args)]
 pub struct ContactsArguments {
@@ -44,10 +47,31 @@ pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Outp
 
 pub fn list_holders(arguments: HoldersArguments, client: &Client, output: Output) -> Result<()> {
     let holders = client.list_holders(arguments.transaction)?;
+    let directory = Directory::load_boards(client, holders.tasks.iter().map(|task| task.board))?;
     output.print(&holders, || {
         let groups = [(&holders.unconfirmed, "not confirmed"), (&holders.shown, "shown")].into_iter();
         let rows =
             groups.flat_map(|(names, state)| names.iter().map(move |name| [name.clone(), state.to_owned()]));
-        format_list(["DEVICE", "TRANSACTION"], rows, "No device has reported storing one of its boards.")
+        let mut lines = vec![format_list(
+            ["DEVICE", "TRANSACTION"],
+            rows,
+            "No device has reported storing one of its boards.",
+        )];
+        let names = BTreeSet::from_iter(
+            holders.tasks.iter().map(|task| format!("{:?}", directory.get_name(task.board))),
+        );
+        if !names.is_empty() {
+            lines.push(escape_controls(&format!(
+                "Its tasks are now on {}.",
+                Vec::from_iter(names).join(", ")
+            )));
+        }
+        if !holders.is_complete {
+            lines.push(
+                "Devices that report to another archive, or that this one has forgotten, are not listed."
+                    .to_owned(),
+            );
+        }
+        lines.join("\n")
     })
 }

@@ -97,6 +97,10 @@ fn describe_boards(status: &NodeStatus) -> Vec<String> {
     if !status.info.is_archive {
         lines.push(describe_board_age(status.now_s, status.replica.current_as_of_s));
     }
+    if let Some(met_s) = status.archive_disconnected_since_s {
+        let age = format_age(status.now_s, met_s);
+        lines.push(format!("Another archive was last met {age}, and can have later transactions."));
+    }
     if status.replica.needs_snapshots {
         lines.push(
             "Peers no longer keep the history that is missing here. Sync again to get snapshots.".to_owned(),

@@ -3,7 +3,7 @@
 use ridgesync_core::{BoardId, DeviceId, Dot};
 
 use super::Node;
-use crate::{DeviceStatus, Error, Result, TransactionHolders};
+use crate::{DeviceStatus, Error, Result, TaskLocation, TransactionHolders};
 
 impl Node {
     /// On an archive, the devices that it has met or that relays have told it of, ascending by index.
@@ -43,10 +43,29 @@ impl Node {
             names.sort_unstable();
             names
         };
+        let is_complete = {
+            let view = self.view();
+            view.list_met_archives().next().is_none() && !view.lacks_archived_entries()
+        };
         Ok(read.await?.map(|holders| TransactionHolders {
             shown: list_names(holders.shown),
             unconfirmed: list_names(holders.unconfirmed),
+            tasks: holders.tasks.into_iter().map(|(item, board)| TaskLocation { item, board }).collect(),
+            is_complete,
         }))
+    }
+
+    /// See [`NodeStatus::archive_disconnected_since_s`](crate::NodeStatus::archive_disconnected_since_s).
+    pub(super) fn find_archive_disconnection_s(&self) -> Option<u64> {
+        let (view, sessions) = (self.view(), self.list_sessions());
+        let is_connected = |archive| {
+            sessions
+                .iter()
+                .any(|session| session.peer == archive && session.is_complete && !session.is_silent)
+        };
+        let disconnected =
+            view.list_met_archives().filter(|&(archive, _)| view.is_archive() && !is_connected(archive));
+        disconnected.map(|(_, met_s)| met_s).min()
     }
 
     fn describe_device(&self, device: DeviceId) -> String {

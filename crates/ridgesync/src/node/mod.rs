@@ -398,6 +398,7 @@ impl Node {
         let counts = &self.writer().counts;
         Ok(NodeStatus {
             info: self.0.info.clone(),
+            archive_disconnected_since_s: self.find_archive_disconnection_s(),
             is_revoked: self.host().own_revocation.is_recorded(),
             replica,
             listen_address: self.0.listen_address,
