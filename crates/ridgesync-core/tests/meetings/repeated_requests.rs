@@ -908,3 +908,77 @@ fn a_draw_counts_once_if_either_copy_is_written_off_and_reissued() {
         assert_counts(&fleet, 1);
     }
 }
+
+#[test]
+fn a_move_loses_the_values_of_a_retry_on_many_items() {
+    let (mut fleet, _) = create_fleet();
+    let items = Vec::from_iter((0..100).map(|index| index.to_string()));
+    fleet.commit(TABLET, items.iter().map(|item| build_create(&fleet, item, "open")[0].clone()).collect());
+    let backup = fleet.replicas[TABLET].store().clone();
+    let ids = items.iter().map(String::as_str).chain(["t"]);
+    let request = ids.map(|item| build_set(&fleet, item, "started")[0].clone()).collect();
+    let edit = build_set(&fleet, "t", "done");
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_tablet(&mut fleet, &backup);
+    let retry = commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.copy_entry(retry, TABLET, MATE);
+    fleet.commit(MATE, build_move(&fleet, 'X', 'Z'));
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Z', json!("done"))));
+}
+
+#[test]
+fn a_task_gets_its_expired_values_back_if_its_delete_is_void() {
+    let (mut fleet, backup) = create_fleet();
+    let request = build_delete(&fleet, 'X', "t");
+    let first = commit_request(&mut fleet, TABLET, &request, "0");
+    let first_entries = read_entries(&fleet, TABLET, first);
+    fleet.commit(MATE, json!([request[0], build_create(&fleet, "t", "new")[0]]));
+    restore_tablet(&mut fleet, &backup);
+    fleet.meet_all();
+    commit_request(&mut fleet, TABLET, &request, "0");
+    for _ in 0..10 {
+        fleet.pass_day();
+        assert_eq!(find_outcome(&mut fleet, "t"), None);
+    }
+    fleet.compact(ARCHIVE);
+    deliver(&mut fleet, ARCHIVE, first_entries);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+}
+
+#[test]
+fn relays_bring_snapshots_without_the_retry_to_a_tablet_whose_log_has_a_gap() {
+    for replica_sets in [&[""][..], &["Z"], &["X"], &["", ""], &["Z", "Z"]] {
+        let (mut fleet, backup) = create_fleet();
+        let relays = Vec::from_iter(replica_sets.iter().map(|boards| fleet.add_device(boards)));
+        let chain = [&[TABLET], &relays[..], &[ARCHIVE]].concat();
+        commit_draw(&mut fleet);
+        fleet.meet_all();
+        restore_tablet(&mut fleet, &backup);
+        fleet.compact(TABLET);
+        commit_draw(&mut fleet);
+        for _ in 0..4 {
+            for pair in chain.windows(2).chain(chain.windows(2).rev()) {
+                fleet.pass_time(600);
+                fleet.run_meeting(pair[0], pair[1], true);
+                assert_eq!(fleet.get_count(TABLET, 'X'), fleet.get_count(TABLET, 'Y'));
+            }
+        }
+        assert_eq!(fleet.get_count(TABLET, 'X'), Some(1), "{replica_sets:?}");
+    }
+}
+
+#[test]
+fn a_client_can_repeat_thousands_of_requests() {
+    let (mut fleet, backup) = create_fleet();
+    let add =
+        json!([{"op": "add", "board": fleet.boards[&'X'], "item": "supply", "counter": "count", "delta": 1}]);
+    let operations: Vec<Operation> = serde_json::from_value(add).unwrap();
+    for _ in 0..2 {
+        restore_tablet(&mut fleet, &backup);
+        for index in 0..3_000 {
+            fleet.replicas[TABLET].commit(&operations, Some(&index.to_string()), fleet.now).unwrap();
+        }
+        fleet.meet_all();
+    }
+    assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(3_000); 3]);
+}

@@ -13,12 +13,15 @@ use ridgesync_core::{
 use serde_json::{Value, json};
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 use crate::seeds::run_seeds;
 
 const TABLET: usize = 0;
 const MATE: usize = 1;
 /// An archive, or in a fleet without one a tablet with every board.
 const HUB: usize = 4;
+/// It has no boards.
+const GATEWAY: usize = 5;
 
 struct History {
     fleet: Fleet,
@@ -33,7 +36,7 @@ struct History {
 
 impl History {
     fn new(seed: u64, has_wrong_clocks: bool) -> Self {
-        let fleet = Fleet::new(&["WXY", "WXYZ", "XY", "YZ", if seed % 4 == 3 { "WXYZ" } else { "*" }]);
+        let fleet = Fleet::new(&["WXY", "WXYZ", "XY", "YZ", if seed % 4 == 3 { "WXYZ" } else { "*" }, ""]);
         let (random, requests, commits) = (ChaCha8Rng::seed_from_u64(seed), Vec::new(), BTreeMap::new());
         let mut history = Self { fleet, random, has_wrong_clocks, requests, commits };
         history.fleet.tuning = Tuning::from_seed(seed);
@@ -108,9 +111,13 @@ impl History {
     }
 
     fn run_random_meeting(&mut self) {
-        let [dialer, listener] = [0, 1, 2, 3, HUB].choose_multiple_array(&mut self.random).unwrap();
+        let [dialer, listener] = [0, 1, 2, 3, HUB, GATEWAY].choose_multiple_array(&mut self.random).unwrap();
         if self.random.random_ratio(1, 4) {
             self.fleet.meet_briefly(dialer, listener, self.random.random_range(100..3_000));
+        } else if listener >= HUB && self.random.random() {
+            let mut network = Network::new(std::mem::replace(&mut self.fleet, Fleet::new(&[])), listener);
+            network.meet_archive(dialer);
+            self.fleet = network.fleet;
         } else {
             self.fleet.run_meeting(dialer, listener, self.random.random());
         }
@@ -297,7 +304,7 @@ fn run_mixed_history(mut history: History) {
     let mut backups = vec![history.copy_store(TABLET)];
     for _ in 0..80 {
         let device = history.random.random_range(0..=HUB);
-        match history.random.random_range(0..32) {
+        match history.random.random_range(0..33) {
             0..5 => history.commit_random_request(device),
             5..9 => {
                 history.commit_random_request(TABLET);
@@ -313,6 +320,7 @@ fn run_mixed_history(mut history: History) {
             22 => history.fleet.compact(device),
             23 if history.random.random() => history.fleet.change_replica_set(2, "W", "X"),
             23 | 24 => history.fleet.change_replica_set(2, "X", "W"),
+            25 if history.random.random() => history.fleet.pass_time(8 * 86_400),
             _ => {
                 let own = history.commits.keys().filter(|index| history.requests[**index].0 == TABLET);
                 if let Some(&&index) = Vec::from_iter(own).choose(&mut history.random) {
