@@ -60,8 +60,9 @@ pub use replica::{
     RequestOutcome,
 };
 pub use session::{
-    Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork,
-    Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
+    Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, OutputQueue, OutputQueues,
+    PROTOCOL_VERSION, PendingWork, Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec,
+    Work,
 };
 pub use stamp::Stamp;
 pub use state::{

@@ -39,11 +39,13 @@ pub(crate) enum CacheKey {
     StampedBoards,
     /// The number of consecutive meetings with the peer that ended while a response waited for its upload.
     CutUploadCount(DeviceId),
+    /// A part of a frame of carried entries that the peer has sent beside a more urgent one.
+    CarriedPartialFrame(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 7] {
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 8] {
         [
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
@@ -52,6 +54,7 @@ impl CacheKey {
             Self::LargePiece(peer),
             Self::JoinRequestCursor(peer),
             Self::CutUploadCount(peer),
+            Self::CarriedPartialFrame(peer),
         ]
     }
 

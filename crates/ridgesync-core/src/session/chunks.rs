@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frames::LARGE_VALUE_LENGTH;
+use super::streams::UNARCHIVED;
 use super::wire::{Chunk, Response, Stream, deserialize};
 use crate::codec::MAX_PIECE_LENGTH;
 use crate::peer_cache::CacheKey;
@@ -69,13 +70,25 @@ pub(super) struct Reassembly {
     current: BTreeMap<Stream, Part>,
     /// The hash and the length of the part that this session has stored under those keys.
     saved: Option<(u64, usize)>,
+    /// The same two for `UNARCHIVED`, whose chunks can alternate with those of a more urgent stream.
+    carried: (CacheKey, Option<Part>),
+    saved_carried: Option<(u64, usize)>,
 }
 
 impl Reassembly {
     pub fn load(store: &dyn StoreReader, peer: DeviceId, is_archive: bool) -> Self {
         let owners = std::iter::once(Some(peer)).chain((!is_archive).then_some(None));
         let resumable = owners.map(CacheKey::PartialFrame).map(|key| (key, key.load_value(store))).collect();
-        Self { resumable, obsolete_hashes: BTreeSet::new(), current: BTreeMap::new(), saved: None }
+        let key = CacheKey::CarriedPartialFrame(peer);
+        let carried = (key, key.load_value(store));
+        Self {
+            resumable,
+            carried,
+            saved_carried: None,
+            obsolete_hashes: BTreeSet::new(),
+            current: BTreeMap::new(),
+            saved: None,
+        }
     }
 
     /// The hash and the length of each part that the peer may continue.
@@ -87,7 +100,7 @@ impl Reassembly {
     }
 
     fn list_parts(&self) -> impl Iterator<Item = &Part> {
-        self.resumable.iter().filter_map(|(_, part)| part.as_ref())
+        self.resumable.iter().chain([&self.carried]).filter_map(|(_, part)| part.as_ref())
     }
 
     fn find_longest_part(&self, hash: u64) -> Option<&Part> {
@@ -139,23 +152,37 @@ impl Reassembly {
             .ok_or(DecodeError::Malformed("chunks hold no frame"))
     }
 
-    /// Stores the most urgent part, if it has grown enough to be worth rewriting.
+    /// Stores the most urgent part and that of `UNARCHIVED`, if they have grown enough to be worth rewriting.
     pub fn save_part(&mut self, deliveries: &mut Vec<Delivery>) {
-        let Some(part @ (hash, bytes)) = self.current.values().next() else { return };
-        if self
-            .saved
-            .is_none_or(|(saved_hash, length)| saved_hash != *hash || bytes.len() > length + length / 128)
-        {
-            self.saved = Some((*hash, bytes.len()));
+        let Some((&stream, part)) = self.current.first_key_value() else { return };
+        if record_growth(&mut self.saved, part) {
             deliveries.extend(self.resumable.iter().map(|(key, _)| key.store_value(part)));
+        }
+        if let Some(part) = self.current.get(&UNARCHIVED).filter(|_| stream != UNARCHIVED)
+            && record_growth(&mut self.saved_carried, part)
+        {
+            deliveries.push(self.carried.0.store_value(part));
         }
     }
 
-    /// Removes the peer's stored part, which no response of a whole meeting has continued.
+    /// Removes the peer's stored parts, which no response of a whole meeting has continued.
     pub fn remove_unused_part(&mut self, deliveries: &mut Vec<Delivery>) {
+        if self.saved_carried.take().is_some() || self.carried.1.is_some() {
+            deliveries.push(self.carried.0.remove_value());
+        }
         let (key, part) = &self.resumable[0];
         if part.as_ref().is_some_and(|(hash, _)| self.obsolete_hashes.insert(*hash)) {
             deliveries.push(key.remove_value());
         }
     }
+}
+
+/// Sets `saved` to the hash and the length of `part` and returns true, unless it is about the same already.
+fn record_growth(saved: &mut Option<(u64, usize)>, (hash, bytes): &Part) -> bool {
+    let has_grown =
+        saved.is_none_or(|(saved_hash, length)| saved_hash != *hash || bytes.len() > length + length / 128);
+    if has_grown {
+        *saved = Some((*hash, bytes.len()));
+    }
+    has_grown
 }

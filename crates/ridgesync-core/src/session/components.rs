@@ -19,7 +19,7 @@ use super::peer_messages::{
 };
 use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
-use super::streams::{Priority, UPLOAD};
+use super::streams::UPLOAD;
 use super::upload::{UploadReceiver, confirm_upload};
 use super::wire::{self, Message, Phase, Purpose, Request, Stream};
 use crate::delivery::Download;
@@ -52,7 +52,7 @@ pub(super) struct Components {
     /// The stream of a request for all other names, which waits for the rest of this device's directory.
     unsent_names_stream: Option<Stream>,
     pub serve: Serve,
-    announce: Announce,
+    pub announce: Announce,
     gossip: NeighborGossip,
     copies: CopyAssignments,
     foreign_writes: ForeignWriteGossip,
@@ -115,7 +115,7 @@ impl Components {
         match message {
             Message::Hello(hello) => Opening::receive_hello(hello, peer, channel),
             Message::PartialFrame { hash, length } => {
-                peer.partial_frames.truncate(1);
+                peer.partial_frames.truncate(2);
                 peer.partial_frames.push((hash, length));
             }
             Message::Ack(byte_count, working_ms) => {
@@ -451,8 +451,10 @@ impl Components {
             || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
         let downloads = OpenDownloads {
             has_data: self.fetch.is_awaiting_data(),
-            has_started: self.fetch.list_started_streams().next().is_some(),
-            has_upload: takes_uploads && self.fetch.is_awaiting_class(Priority::Active),
+            has_started: peer.is_uploading || self.fetch.list_started_streams().next().is_some(),
+            upload_entry_count: takes_uploads
+                .then(|| self.fetch.count_awaited_entries(inputs, channel))
+                .flatten(),
         };
         if let Some(cut) = self.serve.poll_responses(inputs, (peer, downloads), channel)? {
             self.opening.renew_baseline(cut, inputs, peer, channel);
@@ -557,10 +559,13 @@ impl Components {
     /// Adds an acknowledgement if one is due.
     pub fn take_output(&mut self, now: Time) -> Option<Vec<u8>> {
         let channel = &mut self.channel;
-        if let Some(byte_count) = channel.link.take_ack(self.fetch.is_awaiting_urgent()) {
+        let is_keep_alive_due =
+            channel.output.is_empty() && now.monotonic_ms >= channel.link.get_keep_alive_ms();
+        if let Some(byte_count) = channel.link.take_ack(self.fetch.is_awaiting_urgent() && !is_keep_alive_due)
+        {
             let working_ms = channel.link.take_unreported_work();
             channel.send(Message::Ack(byte_count, working_ms));
-        } else if channel.output.is_empty() && now.monotonic_ms >= channel.link.get_keep_alive_ms() {
+        } else if is_keep_alive_due {
             channel.output.extend(wire::KEEP_ALIVE_FRAME);
         }
         (!channel.output.is_empty()).then(|| {

@@ -96,6 +96,26 @@ pub enum SessionError {
     Store(#[from] StoreError),
 }
 
+/// One kind of output of a session.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct OutputQueue {
+    /// Whether any is waiting to be written.
+    pub is_waiting: bool,
+    /// Grows whenever some is written.
+    pub served_count: u64,
+}
+
+/// What waits for a session's direction of the link. A simulation checks the scheduling with it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct OutputQueues {
+    /// All responses.
+    pub responses: OutputQueue,
+    /// The changes of the view that a live session has not considered for a push, unless the peer is catching up.
+    pub changes: OutputQueue,
+    /// The responses with carried entries for an archive.
+    pub carried_entries: OutputQueue,
+}
+
 /// How far a session has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {

@@ -33,7 +33,7 @@ use self::channel::{Channel, Inputs};
 use self::chunks::Reassembly;
 pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
 use self::components::Components;
-pub use self::config::{Context, Progress, SessionConfig, SessionError};
+pub use self::config::{Context, OutputQueue, OutputQueues, Progress, SessionConfig, SessionError};
 pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
 use self::lifecycle::LifecycleEvent;
@@ -41,12 +41,13 @@ use self::link::Link;
 pub use self::mover_names::DeviceNames;
 use self::opening::Opening;
 use self::sets::Encoding;
+use self::streams::{ACTIVE, UNARCHIVED};
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Message, Response, read_frame};
 use self::work::WorkPermit;
 pub use self::work::{PendingWork, Work};
 use crate::store::StoreError;
-use crate::{Delivery, Time};
+use crate::{Delivery, Time, View};
 
 /// A handshake that took longer has waited for a lost packet or for the peer.
 const MAX_COUNTED_ROUND_TRIP_MS: u64 = 1_500;
@@ -280,6 +281,16 @@ impl Session {
             is_uplink: channel.link.is_uplink(),
             ..channel.progress
         }
+    }
+
+    /// What waits for the link, with `view` as the device's state.
+    pub fn describe_output_queues(&self, view: &View) -> OutputQueues {
+        let Components { serve, announce, .. } = &self.components;
+        let (mut changes, mut carried_entries) =
+            (announce.describe_queue(view), serve.describe_queue(UNARCHIVED..=UNARCHIVED));
+        changes.is_waiting &= self.config.is_live && !serve.describe_queue(ACTIVE..=ACTIVE).is_waiting;
+        carried_entries.is_waiting &= self.config.is_peer_archive;
+        OutputQueues { responses: serve.describe_queue(..), changes, carried_entries }
     }
 
     /// Whether a response that the peer's boards need is open.

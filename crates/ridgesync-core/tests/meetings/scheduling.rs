@@ -1,6 +1,6 @@
 //! No transfer blocks another. The links have 20 kB/s in each direction, a round trip of 700 ms, and unlimited buffers.
 
-use ridgesync_core::SessionConfig;
+use ridgesync_core::{ProtocolPath, SessionConfig};
 
 use crate::fleet::Fleet;
 use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
@@ -333,4 +333,28 @@ fn a_local_link_that_load_has_slowed_down_becomes_local_again() {
             link.byte_count - start_count
         );
     }
+}
+
+#[test]
+fn a_large_carried_entry_resumes_beside_large_entries_of_the_relay() {
+    let mut network = create_network(&["*", "X", "A"]);
+    network.fleet.create_large_item(AUTHOR, 'X', "map", 4, 40_000);
+    network.fleet.run_meeting(TABLET, AUTHOR, true);
+    for index in 0..6 {
+        network.fleet.create_large_item(TABLET, 'A', &index.to_string(), 8, 40_000);
+        run_window(&mut network, [TABLET, ARCHIVE], 6_000);
+    }
+    assert_eq!(network.fleet.hash_board(ARCHIVE, 'X'), network.fleet.hash_board(AUTHOR, 'X'));
+}
+
+#[test]
+fn steady_uploads_do_not_keep_a_long_catch_up_out_of_short_windows() {
+    let mut network = create_network(&["*", "A", "A"]);
+    (0..6_000).for_each(|_| _ = network.fleet.add(AUTHOR, "A"));
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    for _ in 0..4 {
+        fill_board(&mut network.fleet, TABLET, 'A', 100);
+        run_window(&mut network, [TABLET, ARCHIVE], 5_000);
+    }
+    assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(6_000));
 }

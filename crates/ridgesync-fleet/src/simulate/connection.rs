@@ -11,6 +11,7 @@ use super::contact::Contact;
 use super::dictionary_faults::{FAULTY_SESSION_INTERVAL, FaultyDictionaryCodec};
 use super::environment::Environment;
 use super::host::Host;
+use super::link_check::LinkCheck;
 use super::sampling_codec::SamplingCodec;
 use super::time::{Micros, NEVER, SECOND, to_seconds};
 use crate::history::{CatchUp, Traffic};
@@ -66,6 +67,9 @@ pub struct Connection {
     /// What the device must ingest before it serves this connection again.
     pub deliveries: Vec<Delivery>,
     pub error: Option<SessionError>,
+    link_check: LinkCheck,
+    /// The rule of scheduling that the session has broken.
+    pub violation: Option<String>,
 }
 
 /// What a connection needs of its device.
@@ -103,6 +107,8 @@ impl Connection {
             catch_up: None,
             deliveries: Vec::new(),
             error: None,
+            link_check: LinkCheck::default(),
+            violation: None,
         }
     }
 
@@ -209,6 +215,7 @@ impl Connection {
                     if let Some(codec) = &self.codec {
                         codec.insert_contents(contents);
                     }
+                    self.link_check.received_bytes += plaintext.len() as u64;
                     session.receive(&plaintext, &host.create_context(services.view))?;
                     self.deliveries = session.take_deliveries();
                 }
@@ -233,6 +240,8 @@ impl Connection {
                 ..SessionConfig::new(peer, is_peer_archive, is_dialer(self.flow, contact))
             };
             self.peer = Some(peer);
+            let bytes_per_s = environment.scenario.links[contact.link].bytes_per_s;
+            self.link_check = LinkCheck::new(bytes_per_s, to_seconds(2 * contact.latency));
             let mut session = Session::new(config, &self.hub, &host.create_context(services.view));
             if !environment.options.no_device_reports {
                 session = session.with_device_name(&environment.scenario.devices[host.index].name);
@@ -260,9 +269,12 @@ impl Connection {
             self.is_blocked = self.unacknowledged_bytes as f64 >= window && host.now < contact.interval.end;
             let can_write = !self.is_blocked && self.deliveries.is_empty();
             let Some(session) = self.session.as_mut().filter(|_| can_write) else { return Ok(()) };
+            let violation = self.link_check.find_violation(session.describe_output_queues(services.view));
+            self.violation = self.violation.take().or(violation);
             let plaintext = session.poll_transmit(&host.create_context(services.view))?;
             self.deliveries = session.take_deliveries();
             let Some(mut unsent) = plaintext.map(Bytes::from) else { return Ok(()) };
+            self.link_check.sent_bytes += unsent.len() as u64;
             let progress = session.progress();
             while !unsent.is_empty() {
                 let plaintext = unsent.split_to(unsent.len().min(MAX_RECORD_LENGTH));

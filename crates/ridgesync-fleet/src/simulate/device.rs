@@ -274,10 +274,15 @@ impl<'a> Device<'a> {
                 independent.into_iter().for_each(|connection| connection.serve(&services));
             }
             let (mut deliveries, mut sources, mut failures) = (Vec::new(), Vec::new(), Vec::new());
+            let mut violations = Vec::new();
             for (key, connection) in busy {
+                violations.extend(connection.violation.take().map(|violation| (key.1, violation)));
                 sources.extend((!connection.deliveries.is_empty()).then_some(*key));
                 deliveries.append(&mut connection.deliveries);
                 failures.extend(connection.error.take().map(|error| (*key, error)));
+            }
+            for (peer, violation) in violations {
+                self.report_error(format_args!("on the link to device {peer}, {violation}"));
             }
             let is_stored = deliveries.is_empty() || self.host.ingest_deliveries(deliveries);
             for key in sources.into_iter().filter(|_| !is_stored) {

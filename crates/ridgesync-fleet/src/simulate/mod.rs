@@ -13,6 +13,7 @@ mod environment;
 mod fork;
 mod group;
 mod host;
+mod link_check;
 mod reader;
 mod sampling_codec;
 mod schedule;

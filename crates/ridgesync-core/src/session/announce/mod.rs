@@ -13,6 +13,7 @@ pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
+use super::config::OutputQueue;
 use super::serve::Serve;
 use super::sets::{Encoding, WireSet};
 use super::wire::{Frame, Inventory, Message};
@@ -20,7 +21,7 @@ use super::work::{PendingWork, Work};
 use crate::state::Age;
 use crate::store::StoreError;
 use crate::view::ViewId;
-use crate::{BoardSet, DecodeError, Delivery, DotSet};
+use crate::{BoardSet, DecodeError, Delivery, DotSet, View};
 
 /// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink.
 const LOCAL_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
@@ -73,6 +74,7 @@ pub(super) struct Announce {
     last_inventory_ms: u64,
     /// The state up to which changes have been pushed, or have made an inventory due.
     checked_state: Option<CheckedState>,
+    check_count: u64,
     due: Option<Urgency>,
     /// Since when an announcement has waited for the CPU.
     queued_since_ms: Option<u64>,
@@ -86,6 +88,12 @@ pub(super) struct Announce {
 }
 
 impl Announce {
+    /// Whether `view` has changes that have not been pushed or announced.
+    pub fn describe_queue(&self, view: &View) -> OutputQueue {
+        let is_waiting = self.checked_state.as_ref().is_some_and(|checked| !checked.view.is_same(view));
+        OutputQueue { is_waiting, served_count: self.check_count }
+    }
+
     pub fn has_sent_inventory(&self) -> bool {
         self.sent_inventory.is_some()
     }
@@ -107,12 +115,13 @@ impl Announce {
         if serve.postpones_announcements() || (!inputs.config.is_live && channel.lifecycle.is_complete()) {
             return Ok(());
         }
-        if self.checked_state.as_ref().is_some_and(|checked| !checked.view.is_same(inputs.view)) {
+        if self.describe_queue(inputs.view).is_waiting {
             if !self.request_work(inputs, channel) {
                 return Ok(());
             }
             let previous =
                 self.checked_state.replace(CheckedState::new(inputs)).expect("it was compared above");
+            self.check_count += 1;
             let urgency = self.announce_changes(&previous, serve, inputs, peer, channel)?;
             self.due = self.due.into_iter().chain(urgency).min();
         }

@@ -105,8 +105,14 @@ impl Fetch {
         self.streams.keys().any(|stream| !matches!(*stream, NAMES | UNCONFIRMED_NAMES))
     }
 
-    pub fn is_awaiting_class(&self, priority: Priority) -> bool {
-        self.streams.keys().any(|stream| stream.get_priority() == priority)
+    /// About how many entries the open responses of the class `Active` will still bring, if there are any such responses.
+    pub fn count_awaited_entries(&self, inputs: &Inputs<'_>, channel: &Channel) -> Option<u64> {
+        let streams = self.streams.iter().filter(|(stream, _)| stream.get_priority() == Priority::Active);
+        let counts = streams.map(|(_, open)| match &open.request {
+            Request::Entries(request) => request.dots.difference(&inputs.state.whole).count_dots(),
+            _ => channel.progress.expected_entries.saturating_sub(channel.progress.entries_received),
+        });
+        counts.max()
     }
 
     pub fn is_awaiting_urgent(&self) -> bool {
@@ -465,7 +471,7 @@ impl Fetch {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
                 NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS => false,
-                stream if stream.is_urgent() => false,
+                stream if stream.is_urgent() => open.has_lost_transfer(inputs.state),
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
             open.was_local = !channel.link.is_uplink();

@@ -13,6 +13,7 @@ use crate::session::names::decode_labels;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::state::StagingOptions;
+use crate::state::State;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
 
 pub struct OpenStream {
@@ -70,6 +71,13 @@ impl OpenStream {
         if !std::mem::replace(&mut self.outcome.is_cancelled, true) {
             channel.send(Message::Cancel(stream));
         }
+    }
+
+    /// Whether the replica has dropped the state transfer that is arriving.
+    pub fn has_lost_transfer(&self, state: &State) -> bool {
+        matches!(self.receiver, Receiver::Transfer(_))
+            && self.outcome.reached.is_none()
+            && state.transfer.is_none()
     }
 
     pub fn receive_response(

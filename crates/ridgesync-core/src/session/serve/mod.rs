@@ -17,13 +17,14 @@ mod transfer;
 mod upload_wait;
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use self::reply::Reply;
 use self::scheduler::LinkScheduler;
 pub(super) use self::source::Source;
 use self::upload_wait::CutUploads;
 use super::channel::{Channel, Inputs, Peer};
-use super::config::SessionError;
+use super::config::{OutputQueue, SessionError};
 use super::link::ACK_INTERVAL_BYTES;
 use super::streams::{ACTIVE, CUSTODY, REFILL, SNAPSHOTS, Stream, UPLOAD};
 use super::upload::UploadSource;
@@ -48,8 +49,8 @@ pub(super) struct Serve {
     replies: BTreeMap<Stream, Reply>,
     pub scheduler: LinkScheduler,
     cut_uploads: CutUploads,
-    /// The bytes that `UPLOAD` has written.
-    upload_length: usize,
+    /// The bytes that each stream has written in this session.
+    written_lengths: BTreeMap<Stream, usize>,
     /// The entries of an upload that continues after the inventory. The peer's next request on `CUSTODY` names them too.
     trailing_upload_dots: DotSet,
     /// The boards of the open request on `SNAPSHOTS`.
@@ -63,8 +64,8 @@ pub(super) struct OpenDownloads {
     pub has_data: bool,
     /// Whether any of those have arrived.
     pub has_started: bool,
-    /// Whether one brings the peer's entries, which the response on the peer's boards should follow.
-    pub has_upload: bool,
+    /// If one brings the peer's entries, which the response on the peer's boards should follow, how many remain.
+    pub upload_entry_count: Option<u64>,
 }
 
 impl Serve {
@@ -91,6 +92,14 @@ impl Serve {
     /// The boards that the peer activates as their snapshots arrive, before any request names them as active.
     pub fn get_joining_boards(&self) -> &BoardSet {
         &self.joining_boards
+    }
+
+    /// Whether a response on any of `streams` is open, and the bytes that all such responses have written.
+    pub fn describe_queue(&self, streams: impl RangeBounds<Stream> + Clone) -> OutputQueue {
+        OutputQueue {
+            is_waiting: self.replies.range(streams.clone()).next().is_some(),
+            served_count: self.written_lengths.range(streams).map(|(_, length)| *length as u64).sum(),
+        }
     }
 
     /// The first request, unless it is planned.
@@ -144,7 +153,7 @@ impl Serve {
         peer: &Peer,
         channel: &mut Channel,
     ) -> Result<bool, StoreError> {
-        if self.upload_length == 0 {
+        if self.get_upload_length() == 0 {
             let source = UploadSource::new(from, inputs, channel)?;
             let dots = source.collect_dots();
             if dots.is_empty() {
@@ -155,7 +164,7 @@ impl Serve {
         self.write_upload(inputs, peer, channel)?;
         let rest = self.replies.get(&UPLOAD);
         self.trailing_upload_dots = rest.map(|reply| reply.dots.clone()).unwrap_or_default();
-        Ok(rest.is_none() || self.upload_length >= LEADING_UPLOAD_LENGTH)
+        Ok(rest.is_none() || self.get_upload_length() >= LEADING_UPLOAD_LENGTH)
     }
 
     /// Writes the next frames, as far as the scheduler allows. If that completes a response on the peer's active
@@ -166,7 +175,7 @@ impl Serve {
         (peer, downloads): (&mut Peer, OpenDownloads),
         channel: &mut Channel,
     ) -> Result<Option<DotSet>, SessionError> {
-        if !downloads.has_upload {
+        if downloads.upload_entry_count.is_none() {
             self.cut_uploads.reset_count(inputs, channel);
         }
         if self.replies.get(&UPLOAD).is_some_and(|reply| reply.dots.is_subset(&inputs.state.archived)) {
@@ -176,9 +185,13 @@ impl Serve {
         'write: while channel.output.len() - start_length < ACK_INTERVAL_BYTES as usize {
             let open = self.replies.keys().copied().collect();
             for stream in self.scheduler.order_streams(open, downloads, inputs) {
-                if !self.scheduler.is_window_open(stream, channel)
-                    || !self.poll_readiness(stream, downloads, inputs, channel)
-                {
+                if !self.scheduler.is_window_open(stream, channel) {
+                    // Bytes that needed no window can have filled this one.
+                    if stream.is_urgent() {
+                        self.scheduler.request_ack(stream, channel);
+                    }
+                    continue;
+                } else if !self.poll_readiness(stream, downloads, inputs, channel) {
                     continue;
                 }
                 // The link starts on what has been written, since the next frame can take long to encode. A cut TLS
@@ -245,9 +258,10 @@ impl Serve {
         if reply.is_planned() {
             return true;
         } else if follows_unplanned
-            || (downloads.has_upload
-                && reply.lacks_upload(inputs)
-                && self.cut_uploads.poll_wait(reply.upload_wait, inputs, channel))
+            || downloads.upload_entry_count.is_some_and(|count| {
+                reply.lacks_upload(inputs)
+                    && self.cut_uploads.poll_wait(reply.upload_wait, count, inputs, channel)
+            })
         {
             return false;
         }
@@ -300,14 +314,19 @@ impl Serve {
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
         let max_length = if self.scheduler.is_duplex() { 0 } else { MAX_UPLOAD_WRITE_LENGTH };
-        let end_length = (UPLOAD_GROWTH_FACTOR * self.upload_length).min(self.upload_length + max_length);
-        while let Some(reply) = self.replies.get_mut(&UPLOAD).filter(|_| self.upload_length <= end_length) {
-            let start_length = channel.output.len();
+        let end_length =
+            (UPLOAD_GROWTH_FACTOR * self.get_upload_length()).min(self.get_upload_length() + max_length);
+        while self.get_upload_length() <= end_length
+            && let Some(reply) = self.replies.get_mut(&UPLOAD)
+        {
             reply.fill_queue(inputs, peer, channel)?;
             self.write_response(UPLOAD, channel);
-            self.upload_length += channel.output.len() - start_length;
         }
         Ok(())
+    }
+
+    fn get_upload_length(&self) -> usize {
+        self.written_lengths.get(&UPLOAD).copied().unwrap_or(0)
     }
 
     /// If this ends a response on the peer's active boards, returns its cut.
@@ -316,7 +335,9 @@ impl Serve {
         if reply.write_response(stream, channel) {
             self.scheduler.record_completion(stream);
         }
-        self.scheduler.record_write(stream, channel.output.len() - start_length);
+        let length = channel.output.len() - start_length;
+        *self.written_lengths.entry(stream).or_default() += length;
+        self.scheduler.record_write(stream, length);
         if reply.has_ended() { self.remove_reply(stream)?.active_cut } else { None }
     }
 

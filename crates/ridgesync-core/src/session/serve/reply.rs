@@ -95,8 +95,13 @@ impl Reply {
         let start_ms = since_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64;
         let is_owed = !peer.owed_repairs.is_empty();
         // The leading part of an upload precedes the first request.
-        let start_offset = if peer.is_uploading { 0 } else { channel.link.received_bytes };
-        let upload_wait = UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, entry_count };
+        let (start_offset, start_count) = if peer.is_uploading {
+            (0, 0)
+        } else {
+            (channel.link.received_bytes, channel.progress.entries_received)
+        };
+        let upload_wait =
+            UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, start_count, entry_count };
         Self { request: Some(request), start_ms, upload_wait, membership, is_owed, ..Self::default() }
     }
 

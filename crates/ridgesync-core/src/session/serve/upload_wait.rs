@@ -1,16 +1,16 @@
 //! How long the response on a peer's boards waits for the peer's upload.
 //!
 //! A response that follows the upload has its repairs, can be a state transfer, and uses the peer's boards as a
-//! dictionary. That saves about half of its bytes, so the wait is bounded by the estimated length of the response.
+//! dictionary. That saves about half of its bytes, so it waits for an upload that is estimated to be shorter than itself.
 
 use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs};
 
-/// A response waits for this many bytes of upload for each of its entries, up to `MAX_WAIT_BYTES`.
+/// A response counts as this many bytes for each of its entries, up to `MAX_WAIT_BYTES`.
 const WAIT_BYTES_PER_ENTRY: u64 = 64;
-const MAX_WAIT_BYTES: u64 = 256 << 10;
+const MAX_WAIT_BYTES: u64 = 512 << 10;
 
-/// A shorter response waits for [`Tuning::max_urgent_delay_ms`](crate::Tuning::max_urgent_delay_ms), and on an uplink for
+/// Behind a longer upload, a response waits for [`Tuning::max_urgent_delay_ms`](crate::Tuning::max_urgent_delay_ms), and on an uplink for
 /// this many bytes at most.
 const SHORT_WAIT_BYTES: u64 = 40 << 10;
 
@@ -23,8 +23,9 @@ const MAX_CUT_COUNT: u32 = 4;
 #[derive(Clone, Copy, Default)]
 pub struct UploadWait {
     pub start_ms: u64,
-    /// The received bytes that precede the upload.
+    /// The received bytes and entries that precede the upload.
     pub start_offset: u64,
+    pub start_count: u64,
     /// The estimated number of entries of the response.
     pub entry_count: u64,
 }
@@ -39,8 +40,14 @@ pub struct CutUploads {
 }
 
 impl CutUploads {
-    /// Whether `wait` continues, while the upload is open.
-    pub fn poll_wait(&mut self, wait: UploadWait, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+    /// Whether `wait` continues, while the upload has `remaining_count` more entries.
+    pub fn poll_wait(
+        &mut self,
+        wait: UploadWait,
+        remaining_count: u64,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> bool {
         let key = CacheKey::CutUploadCount(inputs.config.peer);
         let load_count = || key.load_value(inputs.store).unwrap_or(0).min(MAX_CUT_COUNT);
         let cut_count = *self.earlier_count.get_or_insert_with(load_count);
@@ -48,11 +55,16 @@ impl CutUploads {
         if received_bytes >= MIN_WAIT_BYTES && !std::mem::replace(&mut self.is_counted, true) {
             channel.deliveries.push(key.store_value(&(cut_count + 1)));
         }
-        let is_below =
-            |limit: u64| received_bytes < (limit >> (2 * cut_count)).max(limit.min(MIN_WAIT_BYTES));
+        let reduce_limit = |limit: u64| (limit >> (2 * cut_count)).max(MIN_WAIT_BYTES);
+        let received_count = channel.progress.entries_received - wait.start_count;
+        let upload_bytes = received_bytes
+            .saturating_mul(received_count.saturating_add(remaining_count).max(1))
+            / received_count.max(1);
+        let response_bytes = MAX_WAIT_BYTES.min(wait.entry_count.saturating_mul(WAIT_BYTES_PER_ENTRY));
         let timeout_ms = inputs.get_tuning().max_urgent_delay_ms + channel.link.get_min_round_trip_ms();
-        is_below(MAX_WAIT_BYTES.min(wait.entry_count.saturating_mul(WAIT_BYTES_PER_ENTRY)))
-            || ((is_below(SHORT_WAIT_BYTES) || (!channel.link.is_uplink() && cut_count == 0))
+        upload_bytes < response_bytes.min(reduce_limit(response_bytes))
+            || ((received_bytes < reduce_limit(SHORT_WAIT_BYTES)
+                || (!channel.link.is_uplink() && cut_count == 0))
                 && channel.wait_until(wait.start_ms + timeout_ms, inputs.now))
     }
 
