@@ -222,14 +222,16 @@ impl<S: Store> Replica<S> {
         slices: &[(BoardId, Vec<u8>)],
     ) -> Result<Dot, StoreError> {
         let dot = self.allocate_dot();
-        let dependencies = self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer);
+        let waiting = self.state.find_waiting_own_dots();
+        let heads = self.state.dependencies.union(&waiting);
+        let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
         let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
         let tags = request_hash.map(RequestHash::to_header_dot).into_iter().chain(exemptions);
         let header: Vec<Dot> = tags.chain(dependencies).collect();
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
         let entries = [Entry::new(dot, stamp, Some(&header), slices)];
         self.store.put_entries(&entries)?;
-        self.record(Event::Committed(dot))?;
+        self.record(if waiting.is_empty() { Event::Committed(dot) } else { Event::CommittedDetached(dot) })?;
         self.find_duplicates(&entries)?;
         Ok(dot)
     }

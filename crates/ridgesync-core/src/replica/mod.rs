@@ -384,7 +384,7 @@ impl<S: Store> Replica<S> {
         if self.store.is_persistent() {
             self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
-        let is_local = matches!(event, Event::Committed(_));
+        let is_local = matches!(event, Event::Committed(_) | Event::CommittedDetached(_));
         let was_hidden = self.state.hidden.clone();
         if let Some(change) = self.state.apply_event(event, &self.store)? {
             self.has_unchecked_changes |= !is_local;
@@ -412,7 +412,7 @@ impl<S: Store> Replica<S> {
         let has_successor =
             |writer| latest.is_some_and(|latest| latest > writer && latest.ordinal() < WriterId::MAX_ORDINAL);
         if let Some(writer) = self.writer.filter(|&writer| !has_successor(writer)) {
-            let next = Dot::new(writer, self.state.visible.get_prefix_length(writer) + 1);
+            let next = Dot::new(writer, self.state.find_last_sequence(writer) + 1);
             if next.is_valid() {
                 return next;
             }

@@ -116,22 +116,25 @@ impl<S: Store> Replica<S> {
         entries.retain(|entry| !self.state.precedes_write_off(entry.as_ref()));
         self.replace_written_off(&mut entries);
         let state = &self.state;
-        let known =
-            state.visible.union(&state.whole).union(&state.archived).union(&state.collect_unforwarded());
+        let (known, counted) =
+            (state.visible.union(&state.whole), state.archived.union(&state.collect_unforwarded()));
         let own = entries
             .iter()
             .filter(|entry| entry.dot.writer.device() == state.device && !known.contains(entry.dot));
-        let commit_order: BTreeSet<(Stamp, Dot)> =
-            own.clone().map(|entry| (entry.stamp, entry.dot)).collect();
+        let commit_order: BTreeSet<(Stamp, Dot)> = own
+            .clone()
+            .filter(|entry| !counted.contains(entry.dot))
+            .map(|entry| (entry.stamp, entry.dot))
+            .collect();
         let has_client_write =
             |entry: &&Entry| entry.as_ref().slices().any(|(_, slice)| slice_item_ids(slice).next().is_some());
         let transactions = own.filter(has_client_write).map(|entry| entry.dot).collect();
         self.store_entries(entries)?;
+        self.record(Event::TransactionsRecovered(transactions))?;
         let Some(&(latest_stamp, _)) = commit_order.last() else { return Ok(()) };
-        // A later write must win against these, also if their causal past is lost and it cannot follow them.
+        // A later write must win against these, also while their causal past is missing.
         self.state.counters.clock.observe(latest_stamp);
-        self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))?;
-        self.record(Event::TransactionsRecovered(transactions))
+        self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
     }
 
     /// Lowers the visible cut below the unarchived entries that the log has lost, unless the next commit must follow one. It
@@ -186,7 +189,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// On an archive, refuses a client's write while it would not follow every transaction that a recovery has restored. A
-    /// tablet accepts it, since it may not meet anyone for days.
+    /// tablet makes a detached commit instead, since it may not meet anyone for days.
     pub(super) fn check_own_past(&self) -> Result<(), ReplicaError> {
         let waiting = self.state.added.recovered_transactions.difference(&self.state.visible);
         waiting

@@ -59,7 +59,8 @@ impl State {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded, mut own_entries) = (0, Vec::new(), Vec::new());
-        let (shown_reissues, mut foreign_boards) = (self.list_shown_reissues(), Vec::new());
+        let (shown, mut foreign_boards) =
+            (self.list_shown_reissues().union(self.get_detached_dots()), Vec::new());
         let scanned = if self.active.is_empty() && !self.is_archive {
             &unarchived.union(&self.select_own_dots(added))
         } else {
@@ -72,8 +73,8 @@ impl State {
             if self.is_archive {
                 foreign_boards.extend(self.added.foreign_writes.list_new_boards(entry));
             }
-            let is_applied = !shown_reissues.contains(entry.dot)
-                && batch.insert(entry, &self.volatile.active_filter, exclusion);
+            let is_applied =
+                !shown.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter, exclusion);
             if (!is_applied || self.is_gateway()) && unarchived.contains(entry.dot) {
                 custody_bytes += self.count_foreign_bytes(entry);
             }
@@ -146,6 +147,7 @@ impl State {
         } = step;
         self.extend_excluded(inputs.excluded);
         self.visible = self.visible.extend(&inputs.added);
+        self.attach_visible_commits();
         self.counters.custody_bytes += custody_bytes;
         if !forwarded.is_empty() {
             let subtract = |range: &DotRange| {

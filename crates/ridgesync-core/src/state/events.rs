@@ -28,6 +28,8 @@ pub(crate) enum Event {
     Archived(DotSet),
     /// This device committed the stored entry.
     Committed(Dot),
+    /// Like `Committed`, for an entry that depends on others outside the visible cut.
+    CommittedDetached(Dot),
     /// Another device stores this entry, and the unforwarded ones before it.
     Forwarded(Dot),
     /// These dots enter the visible cut, which stays closed.
@@ -204,7 +206,15 @@ impl State {
             TransactionsRecovered(dots) => {
                 self.added.recovered_transactions = self.added.recovered_transactions.union(&dots)
             }
-            Committed(dot) => return self.apply_commit(dot, store),
+            Committed(dot) => {
+                let added = self.store_commit(dot);
+                self.dependencies = DotSet::from_prefixes([dot]);
+                return self.apply_entries(&added, store);
+            }
+            CommittedDetached(dot) => {
+                let added = self.store_commit(dot);
+                return self.detach_commit(&added, store);
+            }
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added, step) => return self.advance_visible_cut(&added, step, store),
             Installed { boards, added } => return self.install_boards(&boards, &added, store).map(Some),
@@ -221,7 +231,8 @@ impl State {
                 }
                 let own_boards = boards.iter().filter(|board| board.creator() == self.device).collect();
                 self.unshared_boards = self.unshared_boards.union(&own_boards);
-                return Ok(Some(self.activate_boards(&boards)));
+                let (added, change) = (boards.difference(&self.active), self.activate_boards(&boards));
+                return self.replay_detached_commits(&added, store).map(|()| Some(change));
             }
             BoardsNamed(names) => {
                 self.directory = self.directory.union(&names.iter().map(|(board, _)| *board).collect());
@@ -379,12 +390,11 @@ impl State {
         }
     }
 
-    fn apply_commit(&mut self, dot: Dot, store: &dyn StoreReader) -> Result<Option<Change>, StoreError> {
+    fn store_commit(&mut self, dot: Dot) -> DotSet {
         self.mark_unforwarded(dot);
         let added: DotSet = [dot].into_iter().collect();
         self.whole = self.whole.union(&added);
-        self.dependencies = DotSet::from_prefixes([dot]);
-        self.apply_entries(&added, store)
+        added
     }
 
     pub(super) fn activate_boards(&mut self, boards: &BoardSet) -> Change {
@@ -429,7 +439,7 @@ impl State {
         let origin = self.create_origin();
         let origin_id = origin.compute_id();
         self.snapshots.origins.insert(origin_id, origin);
-        let withheld = self.select_withheld_boards(&removed);
+        let withheld = self.select_unshareable_boards(&removed);
         for board in removed.iter() {
             if !withheld.contains(board) && !self.is_gateway() {
                 self.replacements

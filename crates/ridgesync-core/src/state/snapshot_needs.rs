@@ -239,6 +239,7 @@ impl State {
             piece.heads.last_dots().chain(self.list_required_copies(board, piece))
         });
         DotSet::from_prefixes(heads.filter(|dot| !self.visible.contains(*dot)))
+            .union(&self.find_waiting_own_dots())
     }
 
     /// The visible cut joined with the cuts of the staged snapshots of the active boards.

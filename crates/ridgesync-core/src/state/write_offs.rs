@@ -165,7 +165,7 @@ impl State {
             }
             shown = shown.difference(&replaced);
         }
-        self.mark_written_off(&shown);
+        self.mark_written_off(&shown.union(&dots.intersection(self.get_detached_dots())));
         self.remove_unproven_updates();
         self.archive_visible_entries();
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);

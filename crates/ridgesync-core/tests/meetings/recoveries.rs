@@ -6,7 +6,7 @@ use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
     BoardStatus, Delivery, DeviceId, Entry, MemoryStore, Notice, RecoveryState, Replica, ReplicaConfig,
-    SignedNotice, TransactionState,
+    SignedNotice,
 };
 use serde_json::json;
 
@@ -98,24 +98,50 @@ fn a_commit_after_a_rebuild_follows_own_entries_on_joining_boards() {
 }
 
 #[test]
-fn an_own_entry_whose_past_is_lost_is_not_forwarded_with_a_later_one() {
-    let (mut fleet, [author, courier]) = (Fleet::new(&["X", "X"]), [0, 1]);
-    let earlier_store = fleet.replicas[author].store().clone();
-    fleet.add(courier, "X");
-    fleet.meet_all();
-    let earlier = fleet.add(author, "X");
-    let entries = copy_entries(&fleet, author).into_iter().filter(|entry| entry.dot == earlier).collect();
-    fleet.replicas[author] = fleet.open_replica(author, false, earlier_store);
-    apply_deliveries(&mut fleet.replicas[author], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
-    let later = fleet.add(author, "X");
-    fleet.copy_entry(later, author, courier);
-    let reply = fleet.add(courier, "X");
-    // The courier's two entries make both own ones visible, but follow only the later.
-    for sequence in [reply.sequence - 1, reply.sequence] {
-        fleet.copy_entry(ridgesync_core::Dot { sequence, ..reply }, courier, author);
+fn a_commit_follows_an_own_entry_whose_past_is_lost() {
+    for seed in 0..200 {
+        let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let replica_sets = ["XY", "XY", "XY", "", if seed % 2 == 0 { "*" } else { "XY" }];
+        let (mut fleet, [author, mate, joiner]) = (Fleet::new(&replica_sets), [0, 1, 3]);
+        let earlier_store = fleet.replicas[author].store().clone();
+        fleet.add(mate, "X");
+        fleet.run_meeting(author, mate, false);
+        let earlier = fleet.add(author, "X");
+        let entries = copy_entries(&fleet, author).into_iter().filter(|entry| entry.dot == earlier).collect();
+        fleet.replicas[author] = fleet.open_replica(author, false, earlier_store);
+        apply_deliveries(&mut fleet.replicas[author], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
+        fleet.change_replica_set(joiner, "XY", "");
+        let mut count = 0;
+        for _ in 0..24 {
+            let [device, peer] = [(); 2].map(|()| random.random_range(0..5));
+            let is_active = fleet.get_count(author, 'Y').is_some();
+            match random.random_range(0..10) {
+                0..3 if is_active => {
+                    fleet.add(author, "Y");
+                    count += 1;
+                }
+                3 => fleet.restart(author),
+                4 if is_active => fleet.change_replica_set(author, "", "Y"),
+                4 | 5 => fleet.change_replica_set(author, "Y", ""),
+                _ if device != peer => drop(fleet.run_meeting(device, peer, random.random())),
+                _ => fleet.compact(device),
+            }
+            assert!(fleet.get_count(author, 'Y').is_none_or(|actual| actual == count), "seed {seed}");
+            for device in 1..5 {
+                let counts = ['X', 'Y'].map(|board| fleet.get_count(device, board));
+                assert!(
+                    !matches!(counts, [Some(..2), Some(1..)]),
+                    "seed {seed}: device {device} shows {counts:?}"
+                );
+            }
+        }
+        fleet.change_replica_set(author, "Y", "");
+        (0..3).for_each(|_| fleet.meet_all());
+        for device in 0..5 {
+            let counts = ['X', 'Y'].map(|board| fleet.get_count(device, board));
+            assert_eq!(counts, [Some(2), Some(count)], "seed {seed}, device {device}");
+        }
     }
-    let states = [earlier, later].map(|dot| fleet.replicas[author].view().get_transaction_state(dot));
-    assert_eq!(states, [Some(TransactionState::Saved), Some(TransactionState::Forwarded)]);
 }
 
 #[test]

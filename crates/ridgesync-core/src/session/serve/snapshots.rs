@@ -76,7 +76,7 @@ impl SnapshotSource {
             && (!adds_entries(&origins[&own_origin_id])
                 || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
         let serves_active = is_urgent || !state.expects_snapshots();
-        let (mut boards, withheld) = (Vec::new(), state.select_withheld_boards(&request.boards));
+        let (mut boards, withheld) = (Vec::new(), state.select_unshareable_boards(&request.boards));
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             let serves_staged = !state.is_archive

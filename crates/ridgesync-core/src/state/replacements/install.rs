@@ -68,6 +68,9 @@ impl State {
         for snapshots in snapshots.chunks(MAX_BATCH_BOARD_COUNT) {
             self.replay_on_snapshots(snapshots, &origins, &graph, store)?;
         }
+        self.attach_visible_commits();
+        let replaced = sources.iter().filter(|(_, source)| *source != BoardSource::Shown);
+        self.replay_detached_commits(&replaced.map(|(board, _)| *board).collect(), store)?;
         let mut consumed = installed.clone();
         if self.needs_rebase() {
             // A board that a stale device joins or rebuilds needs its snapshot again for the rebase.
@@ -91,13 +94,15 @@ impl State {
             origin_id
         };
         let (mut shown_id, empty_id) = (None, insert_origin(Origin::default()));
+        let create_shown_origin =
+            || Origin { cut: self.visible.extend(self.get_detached_dots()), ..self.create_origin() };
         let mut get_pieces = |board, source| match source {
             BoardSource::Staged => self.snapshots.staged[&board].clone(),
             BoardSource::Retained => vec![self.snapshots.retained[&board].clone()],
             BoardSource::Shown => {
                 vec![self.create_piece(
                     board,
-                    *shown_id.get_or_insert_with(|| insert_origin(self.create_origin())),
+                    *shown_id.get_or_insert_with(|| insert_origin(create_shown_origin())),
                 )]
             }
             BoardSource::Log => vec![Piece { origin_id: empty_id, ..Piece::default() }],

@@ -2,6 +2,7 @@
 //!
 //! Other modules only mark boards. `replica::replacement` finds a source for each marked board, and `install` shows them.
 
+mod detached;
 mod install;
 mod needs;
 mod void_copies;
@@ -41,6 +42,7 @@ pub(crate) struct Replacements {
     /// The defects that boards would inherit from the staged and the retained snapshots.
     staged: OrdMap<BoardId, Defect>,
     retained: OrdMap<BoardId, Defect>,
+    detached: detached::DetachedCommits,
     void_copies: void_copies::VoidCopies,
 }
 
@@ -147,6 +149,7 @@ impl State {
     /// Whether the active ones of `boards` are known to show exactly the slices of the visible cut.
     pub fn has_exact_boards(&self, boards: &BoardSet) -> bool {
         !self.shows_written_off()
+            && self.get_detached_dots().is_empty()
             && (self.is_archive || !self.predates_format_5())
             && self.collect_defective_boards().intersection(boards).is_empty()
     }
@@ -174,7 +177,7 @@ impl State {
 
     /// Whether a peer's state transfers and dictionaries fit the active boards.
     pub fn accepts_differences(&self) -> bool {
-        self.list_replacement_groups().is_empty()
+        self.list_replacement_groups().is_empty() && self.get_detached_dots().is_empty()
     }
 
     /// The active boards that have any [`Defect`].

@@ -63,7 +63,10 @@ impl State {
     /// The copies that the active boards exclude once `added` has entered the visible cut by a step.
     pub(in crate::state) fn find_excluded_after(&self, added: &DotSet) -> DotSet {
         let void_dots = self.find_void_dots_with(added);
-        self.replacements.void_copies.excluded.union(&void_dots.intersection(added))
+        self.replacements
+            .void_copies
+            .excluded
+            .union(&void_dots.intersection(added).difference(self.get_detached_dots()))
     }
 
     /// Sets the result of [`State::find_excluded_after`], before that step is applied.
@@ -115,7 +118,7 @@ impl State {
 
     /// The active boards that cannot be taken to `cut` as they are, since other copies are void there.
     pub fn find_boards_with_void_copies(&self, cut: &DotSet) -> BoardSet {
-        let void_dots = self.find_void_dots(cut).intersection(&self.visible);
+        let void_dots = self.find_void_dots(cut).intersection(&self.visible.union(self.get_detached_dots()));
         self.select_affected_boards(&subtract_symmetrically(
             &void_dots,
             &self.replacements.void_copies.excluded,
