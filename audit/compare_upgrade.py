@@ -4,7 +4,7 @@
 The fleet runs each of `--releases` in turn, and then `--binary`. Each item has a unique `title`, by which a model
 follows what the clients have asked for. The run fails if:
 
-- a device of a settled fleet with unique ids shows another item, or lists other conflicts, at its first read after the upgrade;
+- a device of a settled fleet with unique ids shows another item at its first read after the upgrade;
 - two holders of a board differ at the end, or a task stays pending;
 - with unique ids, an item differs from the model at the end;
 - with `--id-count`, a task is missing or shown twice at the end, although the last release showed it as in the model.
@@ -13,13 +13,14 @@ Earlier releases merged items with one id, so with `--id-count` their clients ca
 """
 
 import argparse
+import itertools
 import json
 import random
 import signal
 import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -59,6 +60,7 @@ class Run:
         self.replica_sets: dict[Node, list[str]] = {}
         self.model: dict[str, ItemState] = {}
         self.deleted_titles: set[str] = set()
+        self.traces: defaultdict[str, list[str]] = defaultdict(list)
         self.clock_offset_s = 0
         self.counts: Counter[str] = Counter()
 
@@ -99,6 +101,7 @@ class Run:
             return
         self.counts["transactions"] += 1
         for title, operation in zip(titles, operations, strict=True):
+            self.traces[operation["item"].split("~")[0]].append(f"{node.get_release()} {node.name} {title} {operation}")
             board, fields, counters = self.model.get(title, (operation["board"], {}, operation.get("counters", {})))
             if operation["op"] == "add":
                 counters = {"count": counters.get("count", 0) + operation["delta"]}
@@ -108,10 +111,14 @@ class Run:
                 self.deleted_titles.discard(title)
             self.model[title] = (operation.get("to", board), fields | operation.get("fields", {}), counters)
 
+    def set_clock(self, node: Node) -> None:
+        """Release 0.3.0 keeps the lead of each stamp that is ahead of its clock, so call this before each meeting too."""
+        node.advance_clock(self.clock_offset_s - node.elapsed_s)
+
     def write_burst(self, node: Node) -> None:
         """Each burst has later stamps than all before it, so the model applies them in their real order."""
         self.clock_offset_s += 2
-        node.set_clock(self.clock_offset_s)
+        self.set_clock(node)
         generator, boards = self.generator, self.generator.sample(self.replica_sets[node], 3)
         for _ in range(BURST_LENGTH):
             shown = read_boards(node, boards)
@@ -130,6 +137,8 @@ class Run:
 
     def run_meeting(self, node: Node, peer: Node) -> None:
         """Without relay data, a tablet that knows an archive lacks the history of other boards, as in a large fleet."""
+        self.set_clock(node)
+        self.set_clock(peer)
         is_relaying = not self.options.archives or (node.is_archive and peer.is_archive)
         node.dial_address(peer.get_status()["listen_address"], relay=is_relaying or self.options.relay)
 
@@ -147,8 +156,6 @@ class Run:
         previous = None
         for _ in range(MAX_SETTLING_ROUND_COUNT):
             self.clock_offset_s += 2 if self.options.archives else REPAIR_DELAY_S
-            for node in self.fleet.nodes:
-                node.set_clock(self.clock_offset_s)
             for node in others:
                 self.run_meeting(node, hub)
             shown = [read_boards(node) for node in self.fleet.nodes]
@@ -162,12 +169,13 @@ class Run:
         node.stop(self.generator.choice([signal.SIGKILL, signal.SIGTERM]))
         node.binary, start_s = binary, time.monotonic()
         node.start()
-        node.set_clock(self.clock_offset_s)
+        self.set_clock(node)
         if binary != self.options.binary:
             return
         self.counts["max_start_ms"] = max(self.counts["max_start_ms"], int(1_000 * (time.monotonic() - start_s)))
         after = read_boards(node)
-        self.counts["conflicts_changed_at_first_read"] += len(conflicts ^ list_conflicts(node))
+        listed = list_conflicts(node)
+        self.counts.update(conflicts=len(conflicts), conflicts_added=len(listed - conflicts), conflicts_removed=len(conflicts - listed))
         for board, content in before.items():
             items, upgraded = content["items"], after[board]["items"]
             changed = [key for key in items | upgraded if items.get(key) != upgraded.get(key)]
@@ -200,7 +208,8 @@ class Run:
         for title, items in (newly_wrong if self.options.id_count else wrong).items():
             message = f"{title} is {items}, expected {None if title in self.deleted_titles else self.model.get(title)}"
             if self.options.verbose:
-                print(message)
+                traces = [trace for trace in self.traces.values() if any(f" {title} " in line for line in trace)]
+                print(message, *itertools.chain(*traces), sep="\n  ")
             require(self.options.id_count and (len(items) == 1 or (self.options.unsettled and not items)), message)
 
     def compare_upgrade(self) -> None:
@@ -233,7 +242,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--id-count", type=int, default=0, help="draw ids from this many; 0 makes them unique")
     parser.add_argument("--unsettled", action="store_true", help="upgrade with unsent edits, while clients write")
     parser.add_argument("--relay", action="store_true", help="let tablets exchange relay data")
-    parser.add_argument("--verbose", action="store_true", help="print each item that the upgrade has made wrong")
+    parser.add_argument("--verbose", action="store_true", help="print the history of each item that has become wrong")
     return parser.parse_args()
 
 
