@@ -273,8 +273,13 @@ impl<'a> Transaction<'a> {
             };
             let has_incarnation = key.birth.is_untranslated() && !matches!(effect, Effect::Delete { .. });
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp::ZERO };
-            let left_slot = item.source.filter(|(source, _)| *source == board && item.board != Some(board));
-            let facts = Some(OperationFacts {
+            // The translation of an edit needs the move that had brought its task.
+            let left_slot = item.source.filter(|(source, slot)| {
+                *source == board && (item.board != Some(board) || slot.is_provisional(board))
+            });
+            let is_merged = key.birth == Birth::Unknown
+                && left_slot.is_some_and(|(_, slot)| slot.parse().has_merged_items());
+            let facts = (!is_merged).then(|| OperationFacts {
                 has_suffix: item.source.is_some_and(|(_, slot)| slot.has_suffix()),
                 ended_move: left_slot
                     .and_then(|(_, slot)| slot.parse().find_winning_move(board))

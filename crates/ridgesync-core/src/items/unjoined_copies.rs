@@ -71,7 +71,8 @@ impl SlotData<'_> {
         if !self.content.contradicts_create(content) {
             return;
         }
-        if !self.is_located(board) {
+        // The author of a move of release 0.3, which has no addresses, saw the merged values.
+        if content.has_addresses() && !self.is_located(board) {
             *self = Self { id: self.id, tallies: self.tallies, ..Self::default() };
         } else if incarnation == self.incarnation {
             let stamp = self.content.created.max(content.created);

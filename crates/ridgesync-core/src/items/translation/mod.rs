@@ -7,6 +7,7 @@
 //!
 //! A supply never leaves its board, so its id and its incarnation identify it. It keeps [`Birth::Unknown`].
 
+mod attribution;
 mod namesakes;
 mod origins;
 mod provisional;
@@ -189,6 +190,9 @@ impl SliceOperation<'_> {
         {
             content.fields.retain(|field| !is_identity_marker(field.name));
             content.absent.retain(|field| !is_identity_marker(field.name));
+        }
+        if let (Effect::Update { .. }, Some(facts)) = (&self.effect, &mut self.facts) {
+            facts.ended_move = Stamp::ZERO;
         }
         Self { birth, incarnation: Stamp::ZERO, ..self }
     }

@@ -7,8 +7,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use crate::causality::Ancestry;
-use crate::items::reserved_names::is_identity_marker;
-use crate::items::{Address, Content, Effect, Location, Register, SliceOperation, StampedField};
+use crate::items::reserved_names::{LINEAGE_PREFIX, is_identity_marker};
+use crate::items::{Address, Content, Effect, Location, Register, SliceOperation, StampedField, ValueRef};
 use crate::store::StoreError;
 use crate::{BoardId, Dot, Stamp};
 
@@ -132,6 +132,22 @@ impl<'a> TaskHistory<'a> {
         winner.is_some_and(|((_, other), _)| *other == Some(board))
     }
 
+    /// The key of its latest create or move in `past`.
+    pub fn find_arrival(&self, past: &CausalPast<'_, '_>) -> Option<Location> {
+        let arrival =
+            self.keys.iter().rfind(|((_, board), sources)| board.is_some() && past.contains_any(sources));
+        arrival.map(|(&(stamp, board), _)| Location::new(board, stamp))
+    }
+
+    /// The values that clients have written with `stamp`, ascending by name.
+    pub fn list_values_at(&self, stamp: Stamp) -> impl Iterator<Item = ValueRef<'a>> {
+        let lists = self.versions.iter().filter(|(name, _)| !is_identity_marker(name));
+        let fields = lists.flat_map(move |(_, versions)| {
+            versions.iter().take_while(move |(field, _)| field.stamp <= stamp)
+        });
+        fields.filter(move |(field, _)| field.stamp == stamp).map(|(field, _)| field.value)
+    }
+
     /// Whether it has had the field `name` in `past`.
     pub fn has_field(&self, name: &[u8], past: &CausalPast<'_, '_>) -> bool {
         self.versions.get(name).into_iter().flatten().any(|(_, entry)| past.contains(*entry))
@@ -139,7 +155,7 @@ impl<'a> TaskHistory<'a> {
 
     /// Whether release 0.4 or 0.5 has given it a birth in `past`.
     pub fn has_former_birth(&self, past: &CausalPast<'_, '_>) -> bool {
-        self.versions.keys().any(|name| is_identity_marker(name) && self.has_field(name, past))
+        self.versions.keys().any(|name| name.starts_with(LINEAGE_PREFIX) && self.has_field(name, past))
     }
 
     /// The latest version in `past` of each field.

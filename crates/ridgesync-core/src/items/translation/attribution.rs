@@ -1,0 +1,295 @@
+//! Tells which of the items with one id the author of an untranslated operation saw.
+//!
+//! Earlier releases merged such items in one slot, which then showed the values of the latest create. Two kinds of tombstone
+//! keep in the translated log what else their authors saw, so that an operation which arrives later gets the same answer:
+//!
+//! - Releases 0.4 and 0.5 took some tasks out of that slot, and gave them a *former birth*.
+//! - A *sighting* stands for a dropped repair, after which a slot had the values of a task.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use super::task_history::{CausalPast, EntryId, TaskHistory, find_written_key, list_values};
+use crate::items::reserved_names::{SHARED_FIELD, is_identity_marker};
+use crate::items::{Birth, Content, Effect, Location, SliceOperation, StampedField, ValueRef};
+use crate::{BoardId, Stamp};
+
+/// The birth of a task with its board, or [`Birth::Unknown`] with the board of a supply.
+pub(super) type ItemId = (Birth, BoardId);
+
+/// The operations of one entry on the id, each with its board.
+pub(super) type Operations<'a> = Vec<(BoardId, SliceOperation<'a>)>;
+
+/// The name, the stamp and the value of a field.
+type Version<'a> = (&'a [u8], Stamp, ValueRef<'a>);
+
+/// The translated entries so far, as the author of the next one saw them.
+pub(super) struct Attribution<'a, 'p, 's> {
+    /// That of the next entry.
+    pub past: CausalPast<'p, 's>,
+    /// Whether a create of the id can be written off.
+    may_lack_create: bool,
+    items: BTreeMap<ItemId, TaskHistory<'a>>,
+    /// The events of each board, in a causal order.
+    events: HashMap<BoardId, Vec<BoardEvent>>,
+    /// The items that have had each version of a field, each with an entry that has written it.
+    version_owners: HashMap<Version<'a>, SmallVec<[(ItemId, EntryId); 1]>>,
+}
+
+/// A change of the items in one board's slot.
+#[derive(Clone, Copy)]
+pub(super) struct BoardEvent {
+    pub item: ItemId,
+    pub key: Location,
+    entry: EntryId,
+    kind: EventKind,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum EventKind {
+    /// A create, or a move of release 0.3. Of two values with equal stamps, the greater stays.
+    Arrival,
+    /// A later move, whose values replace those with equal stamps.
+    AddressedArrival,
+    Sighting,
+    /// A delete of a task, or a move of release 0.3, which leaves the values in the slot.
+    Departure,
+    Removal,
+}
+
+impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
+    pub fn new(past: CausalPast<'p, 's>, may_lack_create: bool) -> Self {
+        let (items, events, version_owners) = Default::default();
+        Self { past, may_lack_create, items, events, version_owners }
+    }
+
+    /// Adds the translated `operations` of the next entry.
+    pub fn record_entry(&mut self, operations: &Operations<'a>) {
+        let (entry, mut events) = (self.past.head, Vec::new());
+        for (board, operation) in operations {
+            let item = (operation.birth, operation.birth.board().unwrap_or(*board));
+            let history = self.items.entry(item).or_default();
+            history.record_operation(entry, *board, operation);
+            for field in list_values(entry.0, operation) {
+                let is_marker = is_identity_marker(field.name);
+                // A move can carry a value whose entry is written off.
+                if field.stamp == operation.get_stamp(entry.0) || is_marker || !history.has_version(&field) {
+                    self.version_owners
+                        .entry((field.name, field.stamp, field.value))
+                        .or_default()
+                        .push((item, entry));
+                    history.add_version(field, entry);
+                }
+                history.has_shared_slot |= is_marker;
+            }
+            let event = classify_operation(entry.0, *board, operation);
+            events.extend(event.map(|(key, kind)| (*board, BoardEvent { item, key, entry, kind })));
+        }
+        // An item leaves a board before the same transaction brings another.
+        events.sort_by_key(|(_, event)| event.brings_values());
+        for (board, event) in events {
+            let events = self.events.entry(board).or_default();
+            for item in events
+                .last()
+                .filter(|last| last.item != event.item)
+                .iter()
+                .flat_map(|last| [last.item, event.item])
+            {
+                self.items.entry(item).or_default().has_shared_slot = true;
+            }
+            events.push(event);
+        }
+    }
+
+    pub fn get_history(&self, item: ItemId) -> Option<&TaskHistory<'a>> {
+        self.items.get(&item)
+    }
+
+    pub fn list_tasks(&self) -> impl Iterator<Item = (ItemId, &TaskHistory<'a>)> {
+        self.items.iter().filter(|(item, _)| item.0 != Birth::Unknown).map(|(item, history)| (*item, history))
+    }
+
+    /// The events on `board`, latest first.
+    pub fn list_events(&self, board: BoardId) -> impl Iterator<Item = &BoardEvent> + Clone {
+        self.events.get(&board).into_iter().flatten().rev()
+    }
+
+    /// The item that the author of `operation` saw on `board`. `marker_name` is that of the former birth by which the author
+    /// named it, and `content` is that of a move from there.
+    pub fn identify_item(
+        &self,
+        (board, operation): (BoardId, &SliceOperation<'a>),
+        marker_name: Option<&[u8]>,
+        content: Option<&Content<'a>>,
+    ) -> ItemId {
+        let is_on_task = marker_name.is_some() || content.is_some() || operation.effect.is_delete();
+        let has_kind = |event: &&BoardEvent| !is_on_task || event.item.0 != Birth::Unknown;
+        let arrivals = self.list_events(board).filter(has_kind).filter(|event| event.brings_values());
+        // An operation of this release also names the arrival that its author saw.
+        let is_named = |event: &&BoardEvent| match (marker_name, operation.facts) {
+            (Some(name), _) => self.items[&event.item].has_field(name, &self.past),
+            (_, facts) => facts.is_some_and(|facts| (facts.ended_move, Some(board)) == event.key.rank()),
+        };
+        let is_located = |event: &&BoardEvent| self.items[&event.item].is_located(board, &self.past);
+        let item = (self.select_item(arrivals.clone().filter(is_named), board))
+            .or_else(|| self.select_item(self.list_occupants(board).filter(has_kind), board))
+            .or_else(|| self.select_item(arrivals.clone().filter(is_located), board))
+            .or_else(|| self.select_item(arrivals.clone(), board));
+        match (item, content) {
+            (Some(item), Some(content)) if !self.fits_content(item, content) => {
+                let seen = arrivals.filter(|event| self.past.contains(event.entry));
+                self.select_by_values(seen.map(|event| event.item).chain([item]), content).unwrap_or(item)
+            }
+            _ => (item.or_else(|| self.find_only_task(content)))
+                .unwrap_or_else(|| (Birth::from_released_create(board, operation.incarnation), board)),
+        }
+    }
+
+    /// Whether the last create, move or delete on `board` has brought an item there.
+    pub fn shows_item(&self, board: BoardId) -> bool {
+        let mut events = self.list_events(board).filter(|event| event.kind != EventKind::Sighting);
+        events.find(|event| self.past.contains(event.entry)).is_some_and(BoardEvent::brings_values)
+    }
+
+    /// The item that is on `board` in the slot without a birth, among those that satisfy `is_candidate`.
+    pub fn find_located_item(&self, board: BoardId, is_candidate: impl Fn(ItemId) -> bool) -> Option<ItemId> {
+        let located = self.list_events(board).filter(|event| {
+            let history = &self.items[&event.item];
+            event.brings_values()
+                && is_candidate(event.item)
+                && history.is_located(board, &self.past)
+                && !history.has_former_birth(&self.past)
+        });
+        self.select_item(located, board)
+    }
+
+    /// The task whose values `content` shows, if it has any of another task than `winner`.
+    pub fn find_shown_task(&self, content: &Content<'a>, winner: Option<ItemId>) -> Option<ItemId> {
+        let owners = content
+            .fields
+            .iter()
+            .filter(|field| !is_identity_marker(field.name))
+            .flat_map(|field| self.list_owners(field));
+        let seen = owners.filter(|(item, entry)| item.0 != Birth::Unknown && self.past.contains(*entry));
+        let mut items = Vec::from_iter(seen.map(|(item, _)| *item));
+        items.sort();
+        items.dedup();
+        items.extend(winner.filter(|item| item.0 != Birth::Unknown && !items.is_empty()));
+        items.into_iter().max_by_key(|item| self.count_initial_values(*item, content))
+    }
+
+    /// Whether `content` has the create stamp of `item`, and no value that only other items have had.
+    pub fn fits_content(&self, item: ItemId, content: &Content<'a>) -> bool {
+        let has_create = |history: &TaskHistory<'_>| {
+            history.has_create(content.created) || history.find_created(&self.past) == Stamp::ZERO
+        };
+        self.items.get(&item).is_none_or(has_create) && self.owns_values(item, content)
+    }
+
+    fn owns_values(&self, item: ItemId, content: &Content<'a>) -> bool {
+        let unshared = self.items.get(&item).filter(|history| !history.has_shared_slot);
+        content.fields.iter().filter(|field| !is_identity_marker(field.name)).all(|field| {
+            let mut seen = self.list_owners(field).filter(|(_, entry)| self.past.contains(*entry));
+            unshared.is_some_and(|history| history.has_version(field))
+                || self.list_owners(field).all(|(owner, _)| *owner == item)
+                || seen.clone().any(|(owner, _)| *owner == item)
+                || seen.next().is_none()
+        })
+    }
+
+    fn list_owners(&self, field: &StampedField<'a>) -> std::slice::Iter<'_, (ItemId, EntryId)> {
+        self.version_owners
+            .get(&(field.name, field.stamp, field.value))
+            .map_or(&[][..], |owners| owners)
+            .iter()
+    }
+
+    fn count_initial_values(&self, item: ItemId, content: &Content<'a>) -> usize {
+        let history = &self.items[&item];
+        let fields = content.fields.iter().filter(|field| !is_identity_marker(field.name));
+        fields.filter(|field| history.has_create(field.stamp) && history.has_version(field)).count()
+    }
+
+    /// The last of `items` that has had all values of `content`, or else the most of its initial ones.
+    fn select_by_values(&self, items: impl Iterator<Item = ItemId>, content: &Content<'a>) -> Option<ItemId> {
+        items.max_by_key(|item| (self.owns_values(*item, content), self.count_initial_values(*item, content)))
+    }
+
+    /// The events whose values the author's slot without a birth on `board` had.
+    fn list_occupants(&self, board: BoardId) -> impl Iterator<Item = &BoardEvent> + Clone {
+        let events = self.list_events(board);
+        let is_shared = events.clone().next().is_some_and(|event| self.items[&event.item].has_shared_slot);
+        let seen = events.filter(move |event| {
+            !is_shared
+                || (self.past.contains(event.entry) && !self.items[&event.item].has_former_birth(&self.past))
+        });
+        let current = seen.scan(false, |is_replaced, event| {
+            let was_replaced = std::mem::replace(is_replaced, event.kind == EventKind::Sighting);
+            (!was_replaced && event.kind != EventKind::Removal).then_some(event)
+        });
+        current.filter(|event| event.brings_values())
+    }
+
+    /// The item whose values a slot on `board` shows after `arrivals`.
+    fn select_item<'e>(
+        &self,
+        arrivals: impl Iterator<Item = &'e BoardEvent> + Clone,
+        board: BoardId,
+    ) -> Option<ItemId> {
+        let first = arrivals.clone().next()?.item;
+        if arrivals.clone().all(|event| event.item == first) {
+            return Some(first);
+        }
+        let rank_arrival = |event: &&BoardEvent| {
+            let history = &self.items[&event.item];
+            let created = history.find_created(&self.past);
+            (
+                (self.past.contains(event.entry), created),
+                (event.kind == EventKind::AddressedArrival).then_some(event.key.stamp),
+                Vec::from_iter(history.list_values_at(created)),
+                (history.is_located(board, &self.past), event.key.stamp, event.item),
+            )
+        };
+        arrivals.max_by_key(rank_arrival).map(|event| event.item)
+    }
+
+    /// After the write-off of an arrival: the only task that `content` fits, or without that the only task with the id.
+    fn find_only_task(&self, content: Option<&Content<'a>>) -> Option<ItemId> {
+        let mut tasks = self.list_tasks().filter(|(item, history)| {
+            history.find_created(&self.past).seconds() > 0
+                && content.map_or(!self.may_lack_create, |content| self.fits_content(*item, content))
+        });
+        tasks.next().filter(|_| tasks.next().is_none()).map(|(item, _)| item)
+    }
+}
+
+impl BoardEvent {
+    fn brings_values(&self) -> bool {
+        !matches!(self.kind, EventKind::Departure | EventKind::Removal)
+    }
+}
+
+/// The key and the kind of the event that `operation` on `board` is, if its entry has `entry_stamp`.
+fn classify_operation(
+    entry_stamp: Stamp,
+    board: BoardId,
+    operation: &SliceOperation<'_>,
+) -> Option<(Location, EventKind)> {
+    if let Effect::Repair { content, locations, .. } = &operation.effect
+        && let ([field], [], [key]) = (&content.fields[..], &content.absent[..], &locations[..])
+        && field.name == SHARED_FIELD
+    {
+        return Some((*key, EventKind::Sighting));
+    }
+    let key = find_written_key(entry_stamp, board, operation)?;
+    let has_addresses = operation.effect.content().is_some_and(Content::has_addresses);
+    let kind = match key.board == Some(board) {
+        true if has_addresses => EventKind::AddressedArrival,
+        true => EventKind::Arrival,
+        false if has_addresses || operation.birth == Birth::Unknown => EventKind::Removal,
+        false => EventKind::Departure,
+    };
+    Some((key, kind))
+}
