@@ -7,7 +7,7 @@ import time
 
 from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
-from support.meetings import add_holder, complete_meeting
+from support.meetings import complete_meeting
 from support.operations import build_create
 from support.testbed import wait_until
 
@@ -20,29 +20,35 @@ boards = crew_board, other_board = dispatcher.create_board("crew"), dispatcher.c
 
 def add_expired_tasks(item):
     dispatcher.commit_operations(*(build_create(board, item) for board in boards))
-    complete_meeting(dispatcher, archive)
+    complete_meeting(dispatcher, archive, local=True)
     archive.send_request("POST", "/v1/compact")
 
 
+def add_local_holder(name, *joined_boards):
+    node = fleet.add_node(name)
+    node.change_replica_set(join=joined_boards)
+    complete_meeting(node, archive, local=True)
+    return node
+
+
 add_expired_tasks("first")
-tablet = add_holder(fleet, "tablet", archive, *boards)
+tablet = add_local_holder("tablet", *boards)
 add_expired_tasks("second")
-visitor = add_holder(fleet, "visitor", archive, other_board)
+visitor = add_local_holder("visitor", other_board)
 add_expired_tasks("third")
-mate = add_holder(fleet, "mate", archive, crew_board)
-# The archive tells the mate that this history has expired only if their handshake was fast enough for a local link.
+mate = add_local_holder("mate", crew_board)
 mate.send_request("POST", "/v1/compact")
 
 # The tablet finds that it is stale, and gets an outdated snapshot from the visitor.
-complete_meeting(tablet, mate)
-complete_meeting(tablet, visitor)
+complete_meeting(tablet, mate, local=True)
+complete_meeting(tablet, visitor, local=True)
 assert tablet.get_status()["needs_snapshots"]
 if not IS_CONTROL:
-    complete_meeting(tablet, mate, live=True)
+    complete_meeting(tablet, mate, local=True, live=True)
     # The session asks again after 10 s and 50 s, and then after 210 s.
     time.sleep(55)
 complete_meeting(mate, archive, metered=True)
 if IS_CONTROL:
-    complete_meeting(tablet, mate, live=True)
+    complete_meeting(tablet, mate, local=True, live=True)
 delay_s = wait_until(lambda: "third" in tablet.read_items(crew_board), MAX_WAIT_S, interval_s=0.2)
 check_condition(delay_s is not None, f"the tablet is still stale {MAX_WAIT_S} s after its mate has met the archive")

@@ -358,3 +358,87 @@ fn steady_uploads_do_not_keep_a_long_catch_up_out_of_short_windows() {
     }
     assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(6_000));
 }
+
+#[test]
+fn a_long_upload_and_a_long_download_use_both_directions_at_once() {
+    let mut network = create_network(&["*", "AB", "AB"]);
+    fill_board(&mut network.fleet, AUTHOR, 'A', 600);
+    fill_board(&mut network.fleet, TABLET, 'B', 600);
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    connect_by_satellite(&mut network, [TABLET, ARCHIVE]);
+    network.complete_meetings();
+    let duration_ms = network.fleet.now.monotonic_ms;
+    assert!(duration_ms < 36_000, "30 s of data in each direction took {duration_ms} ms");
+}
+
+#[test]
+fn a_very_slow_link_stays_busy_with_a_catch_up_a_join_and_an_upload() {
+    let mut network = create_network(&["*", "AX", "A"]);
+    ['A', 'X'].into_iter().for_each(|board| fill_board(&mut network.fleet, AUTHOR, board, 95));
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    network.fleet.change_replica_set(TABLET, "X", "");
+    connect_by_satellite(&mut network, [TABLET, ARCHIVE]);
+    network.links[0].bytes_per_tick = Some(40);
+    network.run_for(20_000);
+    fill_board(&mut network.fleet, TABLET, 'A', 100);
+    network.complete_meetings();
+    let duration_ms = network.fleet.now.monotonic_ms;
+    // The upload's first window assumes 20 kB/s, and delays the acknowledgements of the download once.
+    assert!(duration_ms < 115_000, "95 s of data took {duration_ms} ms");
+}
+
+#[test]
+fn a_long_catch_up_follows_a_shorter_upload_as_a_state_transfer_without_a_pause() {
+    let mut network = Network { relay: false, ..create_network(&["*", "A", "A"]) };
+    let fleet = &mut network.fleet;
+    fleet.tuning.min_transfer_gain_bits = 0;
+    fleet.restart(ARCHIVE);
+    for (device, entry_count) in [(AUTHOR, 5_000), (TABLET, 3_000)] {
+        (0..entry_count)
+            .for_each(|index| fleet.create_large_item(device, 'A', &format!("{device}-{index}"), 1, 60));
+    }
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    connect_by_satellite(&mut network, [TABLET, ARCHIVE]);
+    let link_ms = network.complete_meetings()[0].byte_count as u64 / 20;
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::TransferStarted), 1);
+    let duration_ms = network.fleet.now.monotonic_ms;
+    assert!(
+        duration_ms <= link_ms + SATELLITE_ROUND_TRIP_MS + 100,
+        "duration_ms {duration_ms}, link_ms {link_ms}"
+    );
+}
+
+#[test]
+fn a_crew_of_five_downloads_once_on_a_fast_metered_link_at_any_round_trip() {
+    let count_bytes = |tablet_count: usize, round_trip_ms: u64| {
+        let mut network = create_network(&["*", "ABC", "AB", "AB", "AB", "AC", "AC"]);
+        network.configure = |config| SessionConfig {
+            is_metered: config.is_peer_archive,
+            relay: !config.is_peer_archive,
+            ..config
+        };
+        for (board, entry_count) in [('A', 140), ('B', 5), ('C', 5)] {
+            fill_board(&mut network.fleet, AUTHOR, board, entry_count);
+        }
+        network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+        let crew = TABLET..TABLET + tablet_count;
+        for tablet in crew.clone() {
+            network.fleet.add(tablet, "A");
+            (TABLET..tablet).for_each(|mate| network.connect([tablet, mate], 1));
+        }
+        network.run_for(1_000);
+        let local_count = network.links.len();
+        for tablet in crew {
+            network.connect([tablet, ARCHIVE], round_trip_ms);
+            let link = network.links.last_mut().unwrap();
+            (link.latency_ms, link.bytes_per_tick) = (round_trip_ms / 2, Some(50_000));
+        }
+        network.complete_meetings()[local_count..].iter().map(|link| link.byte_count).sum::<usize>()
+    };
+    let [single_bytes, short_bytes, long_bytes] =
+        [count_bytes(1, 110), count_bytes(5, 40), count_bytes(5, 110)];
+    assert!(
+        short_bytes <= long_bytes * 11 / 10 && long_bytes <= single_bytes * 11 / 10,
+        "{short_bytes} B at 40 ms, {long_bytes} B at 110 ms, and {single_bytes} B for one tablet"
+    );
+}

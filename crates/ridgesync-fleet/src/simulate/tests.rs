@@ -83,6 +83,42 @@ fn simulate_backlog(events: &[serde_json::Value]) -> Report {
     report
 }
 
+/// Tablet a uploads 1 MB, joins a board of 1 MB and carries an edit of c, while the archive writes to a's board.
+#[test]
+fn an_upload_a_join_a_carried_edit_and_new_edits_share_one_link() {
+    let (declarations, _) = DECLARATIONS.rsplit_once('\n').unwrap();
+    let supply = json!([{"id": "r", "counters": {"count": 1}}]);
+    let build_addition = |at: u32, device: &str, board: &str| {
+        let item = if board == "x" { "s" } else { "r" };
+        let operation = json!({"op": "add", "board": board, "item": item, "counter": "count", "delta": 1});
+        json!({"type": "transaction", "at": at, "device": device, "ops": [operation]})
+    };
+    let mut lines = vec![
+        json!({"type": "link", "name": "wifi", "bytes_per_s": 2_500_000, "rtt_ms": 5}),
+        json!({"type": "device", "name": "east", "archive": true}),
+        json!({"type": "device", "name": "c"}),
+        json!({"type": "board", "name": "y", "holders": ["c"], "items": supply}),
+    ];
+    lines.extend((0..10_000).map(|index| {
+        let mut line = build_creation(index, 2.0, "c");
+        line["ops"][0]["board"] = "y".into();
+        line
+    }));
+    lines.extend([
+        build_meeting(10, "wifi", &["c", "east"]),
+        build_addition(700, "c", "y"),
+        build_meeting(701, "wifi", &["a", "c"]),
+    ]);
+    lines.extend((10_000..20_000).map(|index| build_creation(index, 1_350.0, "a")));
+    lines.push(json!({"type": "join", "at": 1_360, "device": "a", "board": "y"}));
+    lines.push(json!({"type": "meeting", "at": 1_400, "duration_s": 80, "link": "satellite", "devices": ["a", "east"]}));
+    lines.extend((1_410..1_440).map(|at| build_addition(at, "east", "x")));
+    let text = lines.iter().fold(declarations.to_owned(), |text, line| text + "\n" + &line.to_string());
+    let report =
+        simulate_scenario(&Scenario::parse(text.as_bytes()).unwrap(), &SimulationOptions::default()).unwrap();
+    assert!(report.catch_up_s.max < 6.0, "catch_up_s {}", report.catch_up_s.max);
+}
+
 /// A transaction that creates a task on board x, with 96 incompressible bytes.
 fn build_creation(index: u32, at: f64, device: &str) -> serde_json::Value {
     let words = (0..12u32).map(|word| xxh3_64([index, word].map(u32::to_le_bytes).as_flattened()));
