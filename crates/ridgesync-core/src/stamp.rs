@@ -234,11 +234,14 @@ impl fmt::Debug for Stamp {
 }
 
 /// In the serialized form, the bit above the first element says that the tail follows. A stamp without one has the bytes
-/// of a `u64`, as in earlier releases.
+/// of a `u64`, as in earlier releases. JSON has only the stamps of entries, as integers.
 const HAS_TAIL: u128 = 1 << 64;
 
 impl Serialize for Stamp {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        if serializer.is_human_readable() {
+            return serializer.serialize_u64(self.to_bits());
+        }
         match self.has_tail() {
             true => {
                 (u128::from(self.head.0) | HAS_TAIL, Vec::from_iter(self.list_tail())).serialize(serializer)
@@ -250,6 +253,9 @@ impl Serialize for Stamp {
 
 impl<'de> Deserialize<'de> for Stamp {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        if deserializer.is_human_readable() {
+            return u64::deserialize(deserializer).map(Self::from_bits);
+        }
         deserializer.deserialize_tuple(2, StampVisitor)
     }
 }
