@@ -11,6 +11,7 @@ use super::losses::{Coverage, mark_losses};
 use super::overrides::OverridingEntries;
 use super::registers::ItemChange;
 use super::scan::{has_complete_log, read_page};
+use super::time_order::sort_by_time;
 use super::types::{HistoryCursor, ItemHistory, ItemHistoryQuery};
 
 /// The reads of the log that one query spends on finding lost values, about 80 ms.
@@ -66,11 +67,9 @@ pub(crate) fn read_item_history(
     let mut search = CausalSearch::new(reader, max_read_count);
     mark_losses(&mut changes, &lineages, &coverage, &mut search)?;
     let changes = changes.drain(coverage.page).map(|change| change.change);
-    Ok(ItemHistory {
-        changes: changes.filter(|change| !change.ops.is_empty()).collect(),
-        previous,
-        is_complete: has_complete_log(view),
-    })
+    let mut changes = Vec::from_iter(changes.filter(|change| !change.ops.is_empty()));
+    sort_by_time(&mut changes, reader)?;
+    Ok(ItemHistory { changes, previous, is_complete: has_complete_log(view) })
 }
 
 /// The rest of `cursors` after the call of [`read_page`] that returned `last_read`.

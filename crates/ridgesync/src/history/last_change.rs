@@ -6,6 +6,7 @@ use ridgesync_core::items::{Effect, SliceOperation, SlotData, find_wall_s};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, Dot, DotSet, Stamp, View};
 
+use super::causality::CausalSearch;
 use super::index::HistoryIndex;
 use super::lineage::Lineages;
 use super::operations::{list_edits, list_moved_fields};
@@ -13,6 +14,25 @@ use super::scan::read_page;
 
 /// The entries that are read at once. The first usually decides.
 const PAGE_LENGTH: usize = 8;
+
+/// The reads of the log that one query spends on deciding which changes follow others.
+const MAX_SEARCH_READ_COUNT: usize = 400;
+
+/// A transaction of which the item shows an effect.
+#[derive(Clone, Copy)]
+struct ShownChange {
+    dot: Dot,
+    stamp: Stamp,
+    wall_s: u64,
+}
+
+/// Selects the latest by wall time of the changes that no other follows. It gets them by descending stamps.
+struct LatestChange<'a> {
+    search: CausalSearch<'a>,
+    latest: Option<ShownChange>,
+    /// The last change of each writer so far.
+    followers: Vec<Dot>,
+}
 
 /// The effects on an item that no entry read so far has written.
 struct UnexplainedEffects<'a> {
@@ -49,12 +69,21 @@ pub(crate) fn find_last_change(
     };
     let has_all_entries = view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
     let mut unexplained = UnexplainedEffects::new(&data);
-    let (mut latest, mut remaining) = (None, &cursors[..]);
+    let search = CausalSearch::new(reader, MAX_SEARCH_READ_COUNT);
+    let (mut changes, mut remaining) =
+        (LatestChange { search, latest: None, followers: Vec::new() }, &cursors[..]);
     while !remaining.is_empty() {
         let (entries, last_read) = read_page(reader, remaining, PAGE_LENGTH)?;
         remaining =
             last_read.map_or(&[], |last| &remaining[remaining.partition_point(|cursor| *cursor >= last)..]);
         for entry in &entries {
+            // A stamp is at least its entry's wall time, so no further entry is later.
+            if unexplained.is_empty()
+                && changes.latest.is_some_and(|latest| latest.wall_s >= entry.stamp.seconds())
+            {
+                remaining = &[];
+                break;
+            }
             let edits = list_edits(entry.as_ref(), |board| view.boards().contains_key(&board));
             for (board, mut operation) in edits.filter(|(_, edit)| edit.item == data.id) {
                 if lineages.get_lineage((board, operation.birth)) != lineage {
@@ -68,22 +97,55 @@ pub(crate) fn find_last_change(
                 let (stamp, wall_s) = (operation.get_stamp(entry.stamp), find_wall_s(entry.as_ref()));
                 unexplained.remove_operation(stamp, &operation);
                 // A time in the future does not show that the writes with lower stamps were earlier.
-                if latest.is_none() && wall_s <= now_s {
+                if changes.latest.is_none() && wall_s <= now_s {
                     if has_all_entries || has_later_entries(entry.dot)? {
-                        unexplained.stamps.retain(|other| other.resolve_import_time() > stamp);
+                        let may_be_later = |other: Stamp| other > stamp || other.wall_s() > wall_s;
+                        unexplained.stamps.retain(|other| may_be_later(other.resolve_import_time()));
                         unexplained.sums.clear();
                     } else {
                         unexplained.remove_arrivals(&data, stamp);
                     }
                 }
-                latest = latest.or(Some((entry.dot, wall_s)));
-            }
-            if unexplained.is_empty() {
-                return Ok(latest);
+                let is_create = matches!(operation.effect, Effect::Create { .. });
+                if !changes
+                    .observe_change(ShownChange { dot: entry.dot, stamp: entry.stamp, wall_s }, is_create)?
+                {
+                    return Ok(None);
+                }
             }
         }
     }
-    Ok(None)
+    Ok(changes.latest.filter(|_| unexplained.is_empty()).map(|latest| (latest.dot, latest.wall_s)))
+}
+
+impl LatestChange<'_> {
+    /// Returns `false` if the log does not show whether `change` is the latest. Edits follow a create, unless the log shows otherwise.
+    fn observe_change(&mut self, change: ShownChange, is_create: bool) -> Result<bool, StoreError> {
+        if self.followers.iter().any(|dot| dot.writer == change.dot.writer) {
+            return Ok(true);
+        }
+        if self.latest.is_none_or(|latest| change.wall_s > latest.wall_s) {
+            match self.find_follower(change)? {
+                None if !is_create => return Ok(false),
+                Some(false) => self.latest = Some(change),
+                _ => {}
+            }
+        }
+        self.followers.push(change.dot);
+        Ok(true)
+    }
+
+    /// Whether any of the changes so far follows `change`, if the log shows that.
+    fn find_follower(&mut self, change: ShownChange) -> Result<Option<bool>, StoreError> {
+        let mut outcome = Some(false);
+        for &dot in self.followers.iter().rev() {
+            match self.search.is_ancestor((change.dot, change.stamp), dot, MAX_SEARCH_READ_COUNT)? {
+                Some(true) => return Ok(Some(true)),
+                other => outcome = outcome.and(other),
+            }
+        }
+        Ok(outcome)
+    }
 }
 
 impl<'a> UnexplainedEffects<'a> {

@@ -21,6 +21,7 @@ mod scan;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod time_order;
 mod types;
 
 pub(crate) use device::read_device_changes;
