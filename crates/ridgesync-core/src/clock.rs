@@ -17,20 +17,11 @@ pub struct Time {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub latest: Stamp,
-    /// The second of `latest` when that was last seen to be in the future.
-    pub future_s: u64,
 }
 
 impl Clock {
     pub fn observe(&mut self, stamp: Stamp) {
         self.latest = self.latest.max(stamp);
-    }
-
-    /// Notes whether the latest stamp is ahead of `wall_s`.
-    pub fn compare(&mut self, wall_s: u64) {
-        if self.latest.seconds() > wall_s {
-            self.future_s = self.latest.seconds();
-        }
     }
 
     /// The least stamp that exceeds all earlier ones.

@@ -74,8 +74,8 @@ pub enum Delivery {
     ForeignWrites(crate::state::ForeignWrites),
     /// The peer needs a later snapshot than a carried one that has this many archived entries.
     SnapshotRejected(u64),
-    /// An archive has shown exactly this cut.
-    RepairedCut(DotSet),
+    /// Bounds on the stamps that some archived entries have written.
+    StampBounds(crate::stamp_bounds::BoundedCut),
     /// The first names of boards.
     Names(Vec<(BoardId, String)>),
     /// A peer's first names, renames and closings of boards.

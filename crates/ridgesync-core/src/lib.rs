@@ -35,6 +35,7 @@ mod replica;
 mod serialization;
 mod session;
 mod stamp;
+mod stamp_bounds;
 mod state;
 mod status;
 pub mod store;

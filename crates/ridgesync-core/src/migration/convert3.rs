@@ -254,7 +254,7 @@ impl From<store3::Scope> for Scope {
 impl From<store3::Counters> for Counters {
     fn from(stored: store3::Counters) -> Self {
         Self {
-            clock: Clock { latest: Stamp(stored.clock.latest), ..Clock::default() },
+            clock: Clock { latest: Stamp::from_bits(stored.clock.latest) },
             cursor: Cursor { change_count: stored.cursor.change_count, digest: stored.cursor.digest },
             foreign_bytes: stored.foreign_bytes,
             custody_bytes: stored.custody_bytes,

@@ -9,7 +9,7 @@ use crate::items::BoardState;
 use crate::state::board_mirror::{Flags, Record, Summary};
 use crate::state::{
     AddedState, Age, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood,
-    Origin, Piece, RepairedCuts, Report, Snapshots, State, StateTransfer, StoredReport,
+    Origin, Piece, Report, Snapshots, State, StateTransfer, StoredReport,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{Notice, SignedNotice, Stamp};
@@ -73,7 +73,7 @@ pub(super) fn convert_state(
             cut_before_lowering: added.cut_before_lowering,
             foreign_writes: added.foreign_writes,
             recovered_transactions: added.recovered_transactions,
-            repaired_cuts: RepairedCuts(added.repaired_cuts),
+            archived_bounds: Default::default(),
             retention_clock: added.retention_clock,
             lag_cut: added.lag_cut,
         },
@@ -174,7 +174,7 @@ pub(super) fn convert_event(
         ForeignWritesLearned(writes) => Event::ForeignWritesLearned(writes),
         FutureAgesRemoved { wall_s } => Event::FutureAgesRemoved { wall_s },
         TransactionsRecovered(dots) => Event::TransactionsRecovered(dots),
-        RepairedCutLearned(dots) => Event::RepairedCutLearned(dots),
+        RepairedCutLearned(_) => return Ok(None),
         ArchiveTimeLearned { time_s, wall_s } => Event::ArchiveTimeLearned { time_s, wall_s },
     }))
 }
@@ -275,7 +275,7 @@ impl TryFrom<store5::Piece> for Piece {
 impl From<store5::Counters> for Counters {
     fn from(stored: store5::Counters) -> Self {
         Self {
-            clock: Clock { latest: Stamp(stored.clock.latest), future_s: stored.clock.future_s },
+            clock: Clock { latest: Stamp::from_bits(stored.clock.latest) },
             cursor: stored.cursor,
             foreign_bytes: stored.foreign_bytes,
             custody_bytes: stored.custody_bytes,

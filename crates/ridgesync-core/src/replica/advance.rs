@@ -76,7 +76,6 @@ impl<S: Store> Replica<S> {
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?
 || replica.index_released_entries()?;
-            replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
                 replica.downloads.has_served_join = false;
                 replica.publish_join_request(now)?;

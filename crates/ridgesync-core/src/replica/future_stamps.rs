@@ -1,199 +1,78 @@
-//! Which items have a stamp that is ahead of the wall clock, on any board (journal/bugs/clocks.md#fast-clock-on-other-item).
-//!
-//! A write must beat each write that it follows, also one on a board that this device does not store. So a write to a
-//! task that has moved takes its wall time only if the log shows that nothing in its causal past has a later stamp for that task.
-//! Where the log has gaps, a cut that an archive has shown stands in for its entries.
-
-use foldhash::{HashMap, HashSet};
+//! The [bounds](crate::stamp_bounds) on the causal past of the next commit: those that peers gave for the archived
+//! entries, and those of the other visible entries, which the log holds whole.
 
 use super::Replica;
-use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
-use crate::serialization::compute_hash;
-use crate::store::{Store, StoreError, StoreReader};
-use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, WriterId};
+use crate::stamp_bounds::BoundedCut;
+use crate::state::Event;
+use crate::store::{Store, StoreError};
+use crate::{DotSet, Stamp};
 
-/// The most entries that one commit reads, and the most ids that are remembered.
-const MAX_SCANNED_COUNT: usize = 4_096;
-
-const UNBOUNDED: Stamp = Stamp::MAX;
-
-/// Upper bounds on the stamps that the causal past of a commit has written to a task, and that the task's slot lacks.
+/// Read only while a stamp is ahead of the clock.
 #[derive(Debug, Default)]
 pub(super) struct FutureStamps {
-    all: StampBounds,
-    beyond_repairs: Option<UnrepairedBounds>,
+    /// The bound for every task, which needs no log. It is the clock's latest stamp, except in a run of own commits.
+    /// Those raise that stamp's counter, but write lower ones.
+    limit: Stamp,
+    /// The dependencies after the last commit. They are unchanged exactly while that run lasts.
+    dependencies: Option<DotSet>,
+    /// `None` if the bounds of a trimmed entry are unknown, as after an upgrade.
+    past: Option<PastBounds>,
 }
 
-/// The bounds for the entries outside a cut that an archive has shown. Within it, each task's board has all its stamps.
 #[derive(Debug)]
-struct UnrepairedBounds {
-    repaired_cut: DotSet,
-    /// The visible cut when `bounds` started. Only this device's later moves are known to take those stamps along.
-    first_cut: DotSet,
-    bounds: StampBounds,
-}
-
-/// Upper bounds on the stamps that some entries and their causal past have written.
-#[derive(Debug, Default)]
-struct StampBounds {
-    examined: DotSet,
-    /// The bound for every item.
-    floor: Stamp,
-    /// The bound for the stamps of the entries themselves.
-    latest: Stamp,
-    /// The greater bounds, by the hash of an item id.
-    stamps: HashMap<u64, Stamp>,
+struct PastBounds {
+    /// The part of `visible` that does not come from the log.
+    base: BoundedCut,
+    visible: BoundedCut,
+    /// The entries up to this time have no rows in `visible`.
+    wall_s: u64,
 }
 
 impl FutureStamps {
-    pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
-        // The stamps of a task of release 0.3 can reach its board after the conflict, from the archive's log.
-        let beyond_repairs = self
-            .beyond_repairs
-            .as_ref()
-            .filter(|_| key.birth.board().is_some() && !key.birth.is_untranslated());
-        let bound = beyond_repairs.map_or(UNBOUNDED, |unrepaired| unrepaired.bounds.get_bound(key.id));
-        bound.min(self.all.get_bound(key.id))
-    }
-}
-
-impl UnrepairedBounds {
-    /// Walks back from `heads` to the repaired cut. `writer` is that of this device's next entry.
-    fn add_causal_past(
-        &mut self,
-        store: &dyn StoreReader,
-        heads: &DotSet,
-        writer: Option<WriterId>,
-    ) -> Result<(), StoreError> {
-        if self.bounds.floor == UNBOUNDED {
-            return Ok(());
-        }
-        let is_complete = self.bounds.walk_entries(store, heads, |bounds, entry| {
-            let is_informed = Some(entry.dot.writer) == writer && !self.first_cut.contains(entry.dot);
-            for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
-                bounds.add_operation(entry.stamp, &operation);
-                let is_arrival = match &operation.effect {
-                    Effect::Repair { locations, .. } => !locations.is_empty(),
-                    effect => matches!(effect, Effect::MoveIn { .. } | Effect::Create { .. }),
-                };
-                if is_arrival && !is_informed {
-                    bounds.stamps.insert(compute_hash(&operation.item), UNBOUNDED);
-                }
-            }
-            true
-        })?;
-        if !is_complete {
-            self.bounds = StampBounds::from_floor(heads, UNBOUNDED);
-        }
-        Ok(())
-    }
-}
-
-impl StampBounds {
-    fn from_floor(heads: &DotSet, floor: Stamp) -> Self {
-        Self { examined: heads.clone(), floor, latest: floor, stamps: HashMap::default() }
+    /// The next commit follows no write to a task with `id` that has a greater stamp.
+    pub fn get_bound(&self, id: &[u8]) -> Stamp {
+        self.past.as_ref().map_or(self.limit, |past| past.visible.bounds.get_bound(id).min(self.limit))
     }
 
-    /// No examined entry has written a greater stamp to an item with `id`.
-    fn get_bound(&self, id: &[u8]) -> Stamp {
-        self.stamps.get(&compute_hash(&id)).map_or(self.floor, |stamp| self.floor.max(*stamp))
-    }
-
-    /// Walks back from `heads` to the entries that are not ahead of `wall_s`, whose stamps bound their own past. Returns
-    /// `false`, and leaves the bounds invalid, if `store` lacks an entry on the way, or if no entry has the clock's `latest`.
-    fn add_causal_past(
-        &mut self,
-        store: &dyn StoreReader,
-        heads: &DotSet,
-        latest: Stamp,
-        wall_s: u64,
-    ) -> Result<bool, StoreError> {
-        let is_complete = self.walk_entries(store, heads, |bounds, entry| {
-            bounds.latest = bounds.latest.max(entry.stamp);
-            if entry.stamp <= bounds.floor || entry.stamp.seconds() <= wall_s {
-                bounds.floor = bounds.floor.max(entry.stamp);
-                return false;
-            }
-            let operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
-            operations.for_each(|operation| bounds.add_operation(entry.stamp, &operation));
-            true
-        })?;
-        Ok(is_complete && self.latest >= latest)
-    }
-
-    /// Calls `visit` with each entry of `heads` that is not examined yet. If that returns `true`, the entry must be whole, and
-    /// the walk continues with its dependencies. Returns whether `store` has all those entries.
-    fn walk_entries(
-        &mut self,
-        store: &dyn StoreReader,
-        heads: &DotSet,
-        mut visit: impl FnMut(&mut Self, EntryRef<'_>) -> bool,
-    ) -> Result<bool, StoreError> {
-        let (mut visited, mut unvisited) = (HashSet::default(), Vec::from_iter(heads.last_dots()));
-        while !unvisited.is_empty() {
-            let dots: DotSet = unvisited
-                .drain(..)
-                .filter(|&dot| !self.examined.contains(dot) && visited.insert(dot))
-                .collect();
-            if visited.len().max(self.stamps.len()) > MAX_SCANNED_COUNT {
-                return Ok(false);
-            }
-            let mut unknown_count = dots.count_dots();
-            store.scan_dots(&dots, &mut |entry| {
-                // The placeholder of a written-off entry has neither its stamp nor its dependencies.
-                if entry.stamp == Stamp::default() {
-                    return;
-                }
-                if !visit(self, entry) {
-                    unknown_count -= 1;
-                } else if entry.is_whole() {
-                    let predecessor =
-                        (entry.dot.sequence > 1).then(|| Dot::new(entry.dot.writer, entry.dot.sequence - 1));
-                    unvisited.extend(entry.dependencies().chain(predecessor));
-                    unknown_count -= 1;
-                }
-            })?;
-            if unknown_count > 0 {
-                return Ok(false);
-            }
-        }
-        self.examined.insert_all(&DotSet::from_prefixes(visited));
-        Ok(true)
-    }
-
-    fn add_operation(&mut self, entry_stamp: Stamp, operation: &SliceOperation<'_>) {
-        let stamp = match &operation.effect {
-            Effect::Repair { content, locations } => {
-                let fields = content.registers(BoardId::default()).map(|field| field.stamp);
-                fields.chain(locations.iter().map(|key| key.stamp)).max().unwrap_or_default()
-            }
-            _ => operation.get_stamp(entry_stamp),
-        };
-        if stamp > self.get_bound(operation.item) {
-            self.stamps.insert(compute_hash(&operation.item), stamp);
-        }
+    /// Notes a commit at `wall_s`, after which the next one has `dependencies`.
+    pub fn record_commit(&mut self, wall_s: u64, dependencies: &DotSet) {
+        (self.limit, self.dependencies) = (self.limit.follow_at(wall_s), Some(dependencies.clone()));
     }
 }
 
 impl<S: Store> Replica<S> {
-    /// Extends `future_stamps` to the causal past of the next commit, if that has a stamp ahead of `wall_s`.
-    pub(super) fn update_future_stamps(&mut self, wall_s: u64) -> Result<(), StoreError> {
-        let (heads, latest) = (&self.state.dependencies, self.state.counters.clock.latest);
-        let (FutureStamps { all, beyond_repairs, .. }, is_ahead) =
-            (&mut self.future_stamps, latest.seconds() > wall_s);
-        if !is_ahead || !all.add_causal_past(&self.store, heads, latest, wall_s)? {
-            *all = StampBounds::from_floor(heads, latest);
-        }
-        let Some(cut) = is_ahead.then(|| self.state.find_repaired_cut(&self.state.visible)).flatten() else {
-            *beyond_repairs = None;
+    /// Adds the bounds that a peer has `stated` to those of the archived entries.
+    pub(super) fn learn_bounds(&mut self, stated: &BoundedCut) -> Result<(), StoreError> {
+        let known = &self.state.added.archived_bounds;
+        if !known.is_improved_by(stated) {
             return Ok(());
-        };
-        beyond_repairs.take_if(|known| known.repaired_cut != *cut);
-        let unrepaired = beyond_repairs.get_or_insert_with(|| UnrepairedBounds {
-            repaired_cut: cut.clone(),
-            first_cut: self.state.visible.to_dots(),
-            bounds: StampBounds { examined: cut.clone(), ..StampBounds::default() },
-        });
-        unrepaired.add_causal_past(&self.store, heads, self.writer)
+        }
+        let BoundedCut { cut, bounds } = known.union(stated);
+        let cut = (cut != *self.state.archived).then_some(cut);
+        self.record(Event::BoundsChanged { cut, change: known.bounds.compute_change(&bounds) })
+    }
+
+    /// Extends `future_stamps` to the causal past of a commit at `wall_s`.
+    pub(super) fn update_future_stamps(&mut self, wall_s: u64) -> Result<(), StoreError> {
+        let (state, stamps) = (&self.state, &mut self.future_stamps);
+        let (latest, archived) = (state.counters.clock.latest, &state.added.archived_bounds);
+        if stamps.dependencies.as_ref() != Some(&state.dependencies) {
+            stamps.limit = latest;
+        }
+        let known = stamps.past.take();
+        if latest.seconds() <= wall_s
+            || !state.dependencies.is_subset(&state.visible)
+            || !state.visible.difference(&archived.cut).is_subset(&state.whole)
+        {
+            return Ok(());
+        }
+        // A floor that is ahead applies to all tasks, so a whole log gives lower bounds.
+        let prefers_log = archived.bounds.floor().seconds() > wall_s && state.visible.is_subset(&state.whole);
+        let base = if prefers_log { BoundedCut::default() } else { archived.clone() };
+        let known = known.filter(|known| known.base == base && known.wall_s <= wall_s);
+        let mut visible = known.map_or_else(|| base.clone(), |known| known.visible);
+        visible.add_entries(&self.store, &state.visible, wall_s)?;
+        stamps.past = Some(PastBounds { base, visible, wall_s });
+        Ok(())
     }
 }

@@ -58,8 +58,7 @@ impl<S: Store> Replica<S> {
             }
             Delivery::Age(age, cut) if !state.accepts_age(limit_age(age, wall_s), &cut) => Ok(()),
             Delivery::Age(age, cut) => self.record(Event::AgeLearned(limit_age(age, wall_s), cut)),
-            Delivery::RepairedCut(cut) if !state.accepts_repaired_cut(&cut) => Ok(()),
-            Delivery::RepairedCut(cut) => self.record(Event::RepairedCutLearned(cut)),
+            Delivery::StampBounds(stated) => self.learn_bounds(&stated),
             Delivery::KnownDots(dots) => self.record(Event::DotsLearned(dots)),
             Delivery::Archived(cut) => self.learn_archived(&cut),
             Delivery::Pinned(dots) => self.pin_entries(&dots.difference(&state.archived)),

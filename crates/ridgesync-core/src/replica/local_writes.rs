@@ -120,7 +120,7 @@ impl<S: Store> Replica<S> {
                 &state.select_client_boards(),
                 operations,
                 (stamp, now.wall_s),
-                &|id| future_stamps.get_bound(id),
+                &|key| future_stamps.get_bound(key.id),
             )?)
         })
     }
@@ -209,6 +209,7 @@ impl<S: Store> Replica<S> {
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
+            replica.future_stamps.record_commit(now.wall_s, &replica.state.dependencies);
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
         })?)

@@ -4,6 +4,8 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 
+use super::bounds::BoundsExchange;
+use super::clocks::ClockReadings;
 use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
 use super::config::{Progress, SessionConfig};
 use super::hub::Registration;
@@ -103,6 +105,8 @@ pub(super) struct Channel {
     pub link: Link,
     pub lifecycle: Lifecycle,
     pub sets: Sets,
+    pub clocks: ClockReadings,
+    pub bounds: BoundsExchange,
     /// Whether `sets` has been given a writer table.
     has_table: bool,
     pub encoding: Encoding,
@@ -136,6 +140,8 @@ impl Channel {
             link,
             lifecycle: Lifecycle::default(),
             sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
+            clocks: ClockReadings::default(),
+            bounds: BoundsExchange::default(),
             has_table: false,
             encoding,
             codec,

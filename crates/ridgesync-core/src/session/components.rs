@@ -113,7 +113,11 @@ impl Components {
         }
         let was_known_uplink = channel.link.is_known_uplink();
         match message {
-            Message::Hello(hello) => Opening::receive_hello(hello, peer, channel),
+            Message::Hello(hello) => {
+                channel.clocks.record_received(hello.time_s, inputs.now);
+                Opening::receive_hello(hello, peer, channel)
+            }
+            Message::ClockSet { time_s } => channel.clocks.record_received(time_s, inputs.now),
             Message::PartialFrame { hash, length } => {
                 peer.partial_frames.truncate(2);
                 peer.partial_frames.push((hash, length));
@@ -137,7 +141,8 @@ impl Components {
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
-                (self.fetch, self.serve, self.announce, self.gossip, channel.sent_dots) = Default::default();
+                (self.fetch, self.serve, self.announce, self.gossip, channel.sent_dots, channel.bounds) =
+                    Default::default();
                 (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
             }
             Message::DeviceNameRequest(devices) => self.movers.receive_request(devices),
@@ -155,7 +160,9 @@ impl Components {
                 if self.retired_set_count >= MAX_RETIRED_SET_COUNT {
                     (self.retired_set_count, channel.link.is_ack_due) = (0, true);
                 }
+                let bounds = channel.observe_bounds(&message, inputs);
                 self.route_message(message, inputs)?;
+                self.channel.deliveries.extend(bounds);
             }
         }
         // The earlier rounds have left out the history that a local link carries.
@@ -232,7 +239,7 @@ impl Components {
                 let is_new = inputs.config.is_peer_archive && !dots.is_subset(&inputs.state.pinned_dots);
                 channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
             }
-            Message::RepairedCut(cut) => channel.deliveries.push(Delivery::RepairedCut(cut.set)),
+            Message::StampFloor { .. } | Message::StampBounds { .. } => {}
             Message::ForeignWrites { cut, added_boards } => {
                 self.foreign_writes.receive_writes(cut.set, &added_boards, channel)
             }
@@ -279,13 +286,14 @@ impl Components {
         self.reassembly.save_part(&mut channel.deliveries);
         self.movers.observe_deliveries(first_index, inputs, channel);
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
+        let peer_s = channel.clocks.estimate_peer_s(inputs.now);
         for delivery in channel.deliveries[first_index..].iter_mut().filter(|_| !config.is_peer_archive) {
             let age = match delivery {
                 Delivery::Age(age, _) => Some(age),
                 Delivery::TransferStarted(transfer) => transfer.age.as_mut(),
                 _ => None,
             };
-            age.into_iter().for_each(|age| age.check_relayed_time(inputs.now.wall_s));
+            age.into_iter().for_each(|age| age.check_relayed_time(inputs.now.wall_s, peer_s));
         }
         let has_deliveries = channel.deliveries.len() > first_index;
         // It precedes the entries, so that they are never stored without being pinned.
@@ -502,7 +510,7 @@ impl Components {
         let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
         // A leader's download can have brought all that the archive had at the start of this session.
         let is_served_by_leader = || {
-            let start_s = self.peer.hello.as_ref().and_then(|hello| hello.archive_time_s);
+            let start_s = self.peer.hello.as_ref().map(|hello| hello.time_s);
             self.crew.has_followed
                 && start_s
                     .zip(state.get_current_age())
@@ -511,9 +519,12 @@ impl Components {
         if self.fetch.has_caught_up() || is_served_by_leader() {
             channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);
         }
-        if self.fetch.is_synced(inputs, &self.peer)
+        let is_synced = self.fetch.is_synced(inputs, &self.peer)
             && self.reports.is_settled(inputs)
-            && self.movers.is_settled()
+            && self.movers.is_settled();
+        channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
+        if is_synced
+            && !channel.bounds.has_unsent_rows()
             && channel.lifecycle.apply_event(LifecycleEvent::RequestsFinished)
         {
             self.reassembly.remove_unused_part(&mut channel.deliveries);

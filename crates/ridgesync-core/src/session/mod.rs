@@ -4,8 +4,10 @@
 //! makes requests, `serve` answers the peer's, and `announce` keeps the peer informed while the link lasts.
 
 mod announce;
+mod bounds;
 mod channel;
 mod chunks;
+mod clocks;
 mod codec;
 mod components;
 mod config;

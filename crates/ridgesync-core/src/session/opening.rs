@@ -35,6 +35,7 @@ pub(super) struct Opening {
 impl Opening {
     pub fn start(inputs: &Inputs<'_>, partial_frames: &[(u64, u32)], channel: &mut Channel) -> Self {
         let Inputs { state, config, now, .. } = *inputs;
+        channel.clocks.record_sent(now);
         channel.send(Message::Hello(Hello {
             features: 0,
             relay: inputs.is_relaying(),
@@ -42,7 +43,7 @@ impl Opening {
             declared_class: config.into(),
             notice_digest: compute_notice_digest(state),
             partial_frame: partial_frames.first().copied(),
-            archive_time_s: state.is_archive.then_some(now.wall_s),
+            time_s: now.wall_s,
         }));
         partial_frames
             .iter()

@@ -28,7 +28,8 @@ pub(crate) struct AddedState {
     pub foreign_writes: super::ForeignWrites,
     /// The transactions of this device's clients that a recovery has restored. A commit waits until they are visible.
     pub recovered_transactions: crate::DotSet,
-    pub repaired_cuts: super::repaired_cuts::RepairedCuts,
+    /// What peers have stated about the stamps of the archived entries.
+    pub archived_bounds: crate::stamp_bounds::BoundedCut,
     pub retention_clock: super::retention_clock::RetentionClock,
     /// The archived cut when a meeting first left this device behind, until it shows that cut.
     pub lag_cut: crate::Cut,

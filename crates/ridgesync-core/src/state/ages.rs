@@ -39,10 +39,10 @@ impl Age {
         (self.archive != UNDATED_ARCHIVE).then_some(self.time_s)
     }
 
-    /// Makes the time unknown if a relay has sent it and it is ahead of `wall_s`. The replica then lowers it to
-    /// `wall_s`, which would mean "just now", although the relay may have had no news for days.
-    pub(crate) fn check_relayed_time(&mut self, wall_s: u64) {
-        if Self::is_future_time(self.time_s, wall_s) {
+    /// Makes the time unknown if it, or the clock `relay_s` of the relay that has sent it, is ahead of `wall_s`. The boards
+    /// would look fresher by that difference, although the relay may have had no news for days.
+    pub(crate) fn check_relayed_time(&mut self, wall_s: u64, relay_s: u64) {
+        if Self::is_future_time(self.time_s.max(relay_s), wall_s) {
             self.archive = UNDATED_ARCHIVE;
         }
     }

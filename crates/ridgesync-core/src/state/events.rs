@@ -139,7 +139,11 @@ pub(crate) enum Event {
     },
     /// Those of the `Recovered` entries that a client has written.
     TransactionsRecovered(DotSet),
-    RepairedCutLearned(DotSet),
+    /// The bounds on the archived entries now hold for `cut`, or else for the archived cut.
+    BoundsChanged {
+        cut: Option<DotSet>,
+        change: crate::stamp_bounds::BoundsChange,
+    },
     ArchiveTimeLearned {
         time_s: u64,
         wall_s: u64,
@@ -280,7 +284,10 @@ impl State {
                     self.transfer.take().is_some_and(|transfer| !transfer.archived.is_subset(&self.visible));
                 self.lost_transfer_count += u32::from(is_lost);
             }
-            RepairedCutLearned(cut) => self.learn_repaired_cut(cut),
+            BoundsChanged { cut, change } => {
+                self.added.archived_bounds.cut = cut.unwrap_or_else(|| self.archived.to_dots());
+                self.added.archived_bounds.bounds.apply_change(change);
+            }
             AgeLearned(age, cut) => self.learn_age(age, cut),
             FutureAgesRemoved { wall_s } => self.remove_future_ages(wall_s),
             ArchiveTimeLearned { time_s, wall_s } => self.learn_archive_time(time_s, wall_s),

@@ -16,7 +16,6 @@ mod lag;
 mod neighborhood;
 mod prepared_boards;
 mod recovery;
-mod repaired_cuts;
 mod replacements;
 mod reports;
 mod required_past;
@@ -53,7 +52,6 @@ pub(crate) use self::neighborhood::{
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
-pub(crate) use self::repaired_cuts::RepairedCuts;
 pub(crate) use self::replacements::{BoardSource, Defect, Replacements};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};

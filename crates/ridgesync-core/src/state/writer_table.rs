@@ -44,8 +44,7 @@ impl State {
         [&mut self.whole, &mut self.pinned_dots, &mut self.known_dots, &mut self.volatile.removed]
             .into_iter()
             .chain(self.ages.iter_mut().map(|(_, cut)| cut))
-            .chain([&mut self.added.foreign_writes.dots])
-            .chain(&mut self.added.repaired_cuts.0)
+            .chain([&mut self.added.foreign_writes.dots, &mut self.added.archived_bounds.cut])
             .chain(self.coverage.list_sets_mut())
             .for_each(&mut visit);
         for known in &mut self.known_cuts {

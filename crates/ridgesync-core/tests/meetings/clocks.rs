@@ -246,3 +246,77 @@ fn a_burst_of_edits_after_a_fast_clock_takes_one_stamp_for_each() {
     fleet.meet_all();
     assert_eq!(read_status(&fleet, ('X', "first")).as_deref(), Some("later"));
 }
+
+/// Has `earlier` set the status of `first` on Y three times, and `later` once after that. Returns the status that wins.
+fn edit_concurrently(fleet: &mut Fleet, (earlier, later): (usize, usize), error_s: i64) -> String {
+    for (device, status) in
+        [(earlier, "was first"), (earlier, "was second"), (earlier, "was third"), (later, "later")]
+    {
+        fleet.now.wall_s += 3;
+        run_with_clock_error(fleet, error_s, |fleet| {
+            set_field(fleet, device, ('Y', "first"), "status", status)
+        });
+    }
+    fleet.meet_all();
+    read_status(fleet, ('Y', "first")).unwrap()
+}
+
+fn create_future_tasks(fleet: &mut Fleet, device: usize, task_count: usize) {
+    let board = fleet.boards[&'Y'];
+    let creates =
+        (0..task_count).map(|index| json!({"op": "create", "board": board, "item": index.to_string()}));
+    run_with_clock_error(fleet, DAY_S, |fleet| fleet.commit(device, creates.collect()));
+}
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_fast_mate_whose_past_is_omitted() {
+    let (fast, informed, offline, archive) = (0, 1, 2, 3);
+    let mut fleet = create_fleet(&["XYZ", "Y", "Y", "*"]);
+    move_task(&mut fleet, fast, ('X', "first"), 'Y');
+    fleet.meet_all();
+    fleet.add(fast, "Z");
+    [fast, informed].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
+    create_future_tasks(&mut fleet, fast, 1);
+    fleet.run_meeting(informed, fast, false);
+    assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later");
+}
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_fast_clock_wrote_thousands_of_others() {
+    let (fast, informed, offline, archive, mate) = (0, 1, 2, 3, 4);
+    let mut fleet = create_fleet(&["XYZ", "Y", "Y", "*", "Y"]);
+    move_task(&mut fleet, fast, ('X', "first"), 'Y');
+    fleet.meet_all();
+    fleet.add(fast, "Z");
+    create_future_tasks(&mut fleet, fast, 4_000);
+    for (device, peer) in [(fast, archive), (mate, archive), (informed, mate)] {
+        fleet.run_meeting(device, peer, false);
+    }
+    assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later");
+}
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_between_two_slow_clocks() {
+    let mut fleet = create_fleet(&["XYZ", "Y", "Y", "*"]);
+    move_task(&mut fleet, 0, ('X', "first"), 'Y');
+    fleet.now.wall_s += 10;
+    fleet.add(0, "Z");
+    (0..3).for_each(|device| _ = fleet.run_meeting(device, 3, false));
+    assert_eq!(edit_concurrently(&mut fleet, (1, 2), -400 * DAY_S), "later");
+}
+
+#[test]
+fn the_later_edit_wins_after_one_of_several_fast_clocks_has_passed() {
+    let mut fleet = create_fleet(&["X", "X", "X"]);
+    for error_s in [14_600 * DAY_S, 13 * DAY_S, DAY_S, 60] {
+        run_with_clock_error(&mut fleet, error_s, |fleet| {
+            set_field(fleet, 0, ('X', "first"), "status", "fast")
+        });
+    }
+    fleet.meet_all();
+    set_field(&mut fleet, 1, ('X', "first"), "status", "was earlier");
+    fleet.now.wall_s += 3_600;
+    set_field(&mut fleet, 2, ('X', "first"), "status", "later");
+    fleet.meet_all();
+    assert_eq!(read_status(&fleet, ('X', "first")).unwrap(), "later");
+}

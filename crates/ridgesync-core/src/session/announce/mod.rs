@@ -178,6 +178,7 @@ impl Announce {
             || has_steps
         {
             (inventory.has_news, inventory.has_steps) = (has_news, has_steps);
+            channel.send_time_context(inputs, None);
             channel.send(Message::Inventory(inventory));
         }
         Ok(())

@@ -8,6 +8,7 @@ mod reservation;
 mod scheduler;
 mod transfer_groups;
 mod unarchived_index;
+mod visible_bounds;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -23,6 +24,7 @@ pub(super) use self::scheduler::{Crew, LinkState, STALL_MS, Scheduler, Turn, Tur
 use self::transfer_groups::TransferGroups;
 pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
+use self::visible_bounds::VisibleBounds;
 use super::history::SharedHistory;
 use crate::DotSet;
 
@@ -38,6 +40,7 @@ struct Shared {
     scheduler: Mutex<Scheduler>,
     history: Mutex<SharedHistory>,
     unarchived_index: Mutex<UnarchivedIndex>,
+    visible_bounds: Mutex<VisibleBounds>,
     repair_claims: Mutex<RepairClaims>,
     transfer_groups: Mutex<TransferGroups>,
     reported_boards: Mutex<ReportedBoards>,
@@ -87,6 +90,10 @@ impl Registration {
 
     pub fn lock_unarchived_index(&self) -> MutexGuard<'_, UnarchivedIndex> {
         lock(&self.hub.0.unarchived_index)
+    }
+
+    pub fn lock_visible_bounds(&self) -> MutexGuard<'_, VisibleBounds> {
+        lock(&self.hub.0.visible_bounds)
     }
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {

@@ -64,8 +64,6 @@ pub struct Reply {
     is_queue_full: bool,
     /// The cut that a response on the peer's active boards reaches.
     pub active_cut: Option<DotSet>,
-    /// The content of a `RepairedCut` before the end of the response.
-    repaired_cut: Option<DotSet>,
     /// Whether the response leaves out repairs on the peer's boards, and whether the previous one did.
     defers_repairs: bool,
     is_owed: bool,
@@ -162,9 +160,6 @@ impl Reply {
             self.is_queue_full &= self.queued_length >= ENCODE_AHEAD_LENGTHS.0;
             is_complete = matches!(response, Response::End { has_more: false });
             channel.is_output_timed |= measure_frame(&response) > 0;
-            if let Some(cut) = self.repaired_cut.take_if(|_| matches!(response, Response::End { .. })) {
-                channel.send(Message::RepairedCut(cut.into()));
-            }
             channel.send(Message::Response(stream, response));
             // A step shares the write, and so the TLS record, of the entries that it makes visible.
             next = self
@@ -262,10 +257,9 @@ impl Reply {
             Request::Names(None) => state.mark_shared(&state.directory),
             _ => {}
         }
-        let select_repaired_cut = |cuts: [&DotSet; 2]| {
-            let is_expected = !inputs.config.is_peer_archive;
-            is_expected.then(|| state.select_repaired_cut(cuts, inputs.now.wall_s)).flatten()
-        };
+        if matches!(request, Request::CatchUp(_) | Request::Snapshots(_)) {
+            channel.send_time_context(inputs, Some(peer));
+        }
         match request {
             Request::CatchUp(request) => {
                 let Some(planned) = plan_catch_up(
@@ -291,8 +285,6 @@ impl Reply {
                         self.defers_repairs = !peer.owed_repairs.is_empty();
                     }
                     peer.visible = peer.visible.union(&planned.cut);
-                    self.repaired_cut =
-                        select_repaired_cut([&request.from, &planned.cut]).filter(|_| !self.defers_repairs);
                     self.dots = planned.cut.difference(&request.from).difference(&state.archived);
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
@@ -303,8 +295,6 @@ impl Reply {
                 self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => {
-                self.repaired_cut =
-                    select_repaired_cut([&DotSet::new(), &state.visible]).filter(|_| stream.is_urgent());
                 self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
             }
             Request::Entries(request) => {

@@ -12,6 +12,7 @@ use super::link::DeclaredClass;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
 use crate::serialization::serialize;
+use crate::stamp_bounds::BoundsChange;
 use crate::state::Age;
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
@@ -26,7 +27,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 35;
+const MESSAGE_KIND_COUNT: u64 = 37;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -96,8 +97,12 @@ pub(super) enum Message {
         cut: SetRef<DotSet>,
         added_boards: SetRef<BoardSet>,
     },
-    /// A cut that an archive has shown. It precedes the `End` of a response while a stamp is ahead of the sender's clock.
-    RepairedCut(SetRef<DotSet>),
+    /// Changes the sender's [bounds](crate::stamp_bounds). They hold for `cut`, or else for all entries that the sender names
+    /// as archived before its next change.
+    StampBounds {
+        change: BoundsChange,
+        cut: Option<SetRef<DotSet>>,
+    },
     /// Whether the sender takes no pushed relay data in spite of [`Hello::relay`], as above its quota.
     RelayPaused(bool),
     /// Asks for the names of these devices.
@@ -106,6 +111,15 @@ pub(super) enum Message {
     DeviceNames(Vec<(DeviceId, String)>),
     /// Asks for an `Ack` at once. The bytes are padding, which measures the link.
     AckRequest(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// A `StampBounds` with only a floor. Its second is relative to the sender's last stated clock.
+    StampFloor {
+        offset_s: i64,
+        counter: u32,
+    },
+    /// The sender's wall clock, which has jumped since its `Hello`.
+    ClockSet {
+        time_s: u64,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -119,8 +133,8 @@ pub(super) struct Hello {
     pub notice_digest: u32,
     /// The hash of a long response that the sender has in part, and the length of that part.
     pub partial_frame: Option<(u64, u32)>,
-    /// An archive's wall clock, in Unix seconds.
-    pub archive_time_s: Option<u64>,
+    /// The sender's wall clock, in Unix seconds.
+    pub time_s: u64,
 }
 
 /// A set in a message. On the wire it is an id in the session's set tables.
@@ -511,7 +525,7 @@ impl Message {
                 visitor.visit_boards(&mut sets.directory);
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
-            Self::RepairedCut(cut) => visitor.visit_cut(cut),
+            Self::StampBounds { cut: Some(cut), .. } => visitor.visit_cut(cut),
             Self::ForeignWrites { cut, added_boards } => {
                 visitor.visit_cut(cut);
                 visitor.visit_boards(added_boards)

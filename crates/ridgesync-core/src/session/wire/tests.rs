@@ -28,7 +28,7 @@ fn list_messages() -> Vec<Message> {
             relay: true,
             notice_digest: 4,
             partial_frame: Some((5, 6)),
-            archive_time_s: Some(8),
+            time_s: 8,
             ..Hello::default()
         }),
         Message::Ack(300, 4),
@@ -176,13 +176,18 @@ fn list_messages() -> Vec<Message> {
         Message::Copies(vec![1, 2]),
         Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
-        Message::RepairedCut(refer(1)),
+        Message::StampBounds {
+            change: BoundsChange { floor: stamp, rows: vec![(3, Stamp::from_seconds(9).follow_at(7))] },
+            cut: Some(refer(1)),
+        },
         Message::RelayPaused(true),
         request(Request::Renames(refer(1))),
         Message::DeviceNameRequest(vec![DeviceId(7)]),
         Message::DeviceNames(vec![(DeviceId(7), "A".to_owned())]),
         Message::AckRequest(vec![0]),
         respond(Response::SlotHashes),
+        Message::StampFloor { offset_s: -2, counter: 1 },
+        Message::ClockSet { time_s: 8 },
     ]
 }
 

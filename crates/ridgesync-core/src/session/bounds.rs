@@ -1,0 +1,161 @@
+//! Passes on the [`StampBounds`] of the archived entries, which a device may only ever get trimmed.
+//!
+//! They precede each message that names archived entries, so they also hold after an interrupted response.
+
+use super::channel::{Channel, Inputs, Peer};
+use super::wire::{Message, Response};
+use crate::codec::SlotPosition;
+use crate::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
+use crate::{Delivery, DotSet, Stamp};
+
+/// Rows cannot resume. Until a side is synced it sends this many, and one more for each `BYTES_PER_ROW` of the session.
+const MIN_ROW_LIMIT: usize = 128;
+const BYTES_PER_ROW: u64 = 128;
+
+/// The most rows that an archive adds because they are ahead of its peer's clock only. Either clock may be the wrong one.
+const MAX_DISPUTED_ROW_COUNT: usize = 128;
+
+/// The bounds that each side has told the other.
+#[derive(Default)]
+pub(super) struct BoundsExchange {
+    sent: Option<StatedBounds>,
+    received: Option<StatedBounds>,
+    /// The union of the archived cuts in the peer's messages.
+    named_cut: DotSet,
+    /// The row limit under which `sent` has left rows out.
+    exceeded_row_limit: Option<usize>,
+    is_unlimited: bool,
+}
+
+#[derive(Clone, PartialEq)]
+struct StatedBounds {
+    bounds: StampBounds,
+    /// The entries that they hold for, unless those are all that the sender names as archived.
+    cut: Option<DotSet>,
+}
+
+impl BoundsExchange {
+    /// Whether the peer lacks rows.
+    pub fn has_unsent_rows(&self) -> bool {
+        self.exceeded_row_limit.is_some()
+    }
+}
+
+impl Channel {
+    /// Sends what must precede archived cuts and their ages: this side's clock if it was set, and its bounds if they have
+    /// changed. An archive gets bounds only if `peer` shows that it lacks their entries.
+    pub fn send_time_context(&mut self, inputs: &Inputs<'_>, peer: Option<&Peer>) {
+        if self.clocks.has_jumped(inputs.now) {
+            self.clocks.record_sent(inputs.now);
+            self.send(Message::ClockSet { time_s: inputs.now.wall_s });
+        }
+        let lacks_entries = || {
+            let inventory = peer.and_then(|peer| peer.inventory.as_ref());
+            inventory.is_some_and(|inventory| {
+                !inputs.state.added.archived_bounds.cut.is_subset(&inventory.visible)
+            })
+        };
+        if !inputs.config.is_peer_archive || self.bounds.sent.is_some() || lacks_entries() {
+            self.send_bounds(inputs);
+        }
+    }
+
+    /// Sends further rows as the session's other bytes allow, or all from now on if `is_finished`.
+    pub fn send_remaining_rows(&mut self, is_finished: bool, inputs: &Inputs<'_>) {
+        self.bounds.is_unlimited |= is_finished;
+        if self.bounds.exceeded_row_limit.is_some_and(|limit| limit < self.compute_row_limit()) {
+            self.send_bounds(inputs);
+        }
+    }
+
+    /// Reads the bounds or the archived cut in `message`. Returns what the replica gains from that.
+    pub fn observe_bounds(&mut self, message: &Message, inputs: &Inputs<'_>) -> Option<Delivery> {
+        let BoundsExchange { received, named_cut, .. } = &mut self.bounds;
+        let mut apply_change = |change, cut| {
+            let mut bounds = received.take().map(|stated| stated.bounds).unwrap_or_default();
+            bounds.apply_change(change);
+            *received = Some(StatedBounds { bounds, cut });
+        };
+        match message {
+            Message::StampFloor { offset_s, counter } => {
+                let floor = Stamp::new(
+                    self.clocks.get_received_s().wrapping_add_signed(*offset_s),
+                    (*counter).into(),
+                );
+                apply_change(BoundsChange { floor, rows: Vec::new() }, None);
+            }
+            Message::StampBounds { change, cut } => apply_change(change.clone(), cut.as_deref().cloned()),
+            _ => *named_cut = named_cut.union(find_archived_cut(message)?),
+        }
+        let StatedBounds { bounds, cut } = received.clone()?;
+        let stated = BoundedCut { cut: cut.unwrap_or_else(|| named_cut.clone()), bounds };
+        // The view may precede an earlier delivery of this session, which further rows improve.
+        let is_news = matches!(message, Message::StampBounds { .. })
+            || inputs.state.added.archived_bounds.is_improved_by(&stated);
+        is_news.then_some(Delivery::StampBounds(stated))
+    }
+
+    fn compute_row_limit(&self) -> usize {
+        let earned_count = ((self.link.sent_bytes / BYTES_PER_ROW) as usize).next_power_of_two();
+        if self.bounds.is_unlimited {
+            MAX_ROW_COUNT
+        } else {
+            earned_count.clamp(MIN_ROW_LIMIT, MAX_ROW_COUNT)
+        }
+    }
+
+    fn send_bounds(&mut self, inputs: &Inputs<'_>) {
+        let Inputs { state, now, .. } = *inputs;
+        let earlier_s = self.clocks.estimate_peer_s(now).min(now.wall_s);
+        let BoundedCut { cut, mut bounds } = collect_bounds(inputs, earlier_s);
+        if cut.is_empty() {
+            return;
+        }
+        let (own_count, mut row_count) =
+            (bounds.count_rows_after(now.wall_s), bounds.count_rows_after(earlier_s));
+        if state.is_archive && row_count > own_count + MAX_DISPUTED_ROW_COUNT {
+            row_count = own_count;
+        }
+        let limit = self.compute_row_limit();
+        self.bounds.exceeded_row_limit = (limit < row_count.min(MAX_ROW_COUNT)).then_some(limit);
+        bounds.truncate_rows(row_count.min(limit));
+        let stated = StatedBounds { bounds, cut: (!state.archived.is_subset(&cut)).then_some(cut) };
+        let previous = self.bounds.sent.replace(stated.clone());
+        if previous.as_ref() == Some(&stated) {
+            return;
+        }
+        let change = previous.map(|sent| sent.bounds).unwrap_or_default().compute_change(&stated.bounds);
+        let (floor, sent_s) = (change.floor, self.clocks.get_sent_s());
+        self.send(match !floor.has_tail() && change.rows.is_empty() && stated.cut.is_none() {
+            true => Message::StampFloor {
+                offset_s: floor.seconds().wrapping_sub(sent_s) as i64,
+                counter: floor.counter(),
+            },
+            false => Message::StampBounds { change, cut: stated.cut.map(Into::into) },
+        });
+    }
+}
+
+/// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks.
+fn collect_bounds(inputs: &Inputs<'_>, wall_s: u64) -> BoundedCut {
+    let (state, learned) = (inputs.state, &inputs.state.added.archived_bounds);
+    if !state.is_archive {
+        return learned.clone();
+    }
+    let bounds = inputs.hub.lock_visible_bounds().compute_bounds(state, inputs.store, wall_s);
+    let own = BoundedCut { cut: state.visible.to_dots(), bounds };
+    if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
+}
+
+fn find_archived_cut(message: &Message) -> Option<&DotSet> {
+    match message {
+        Message::Inventory(inventory) => Some(&inventory.archived),
+        Message::Response(_, Response::Step(step)) => Some(&step.archived),
+        Message::Response(_, Response::Snapshots(run)) => Some(&run.archived),
+        // A transfer that resumes repeats the requester's sets.
+        Message::Response(_, Response::Transfer(transfer)) if transfer.start == SlotPosition::default() => {
+            Some(&transfer.sets.archived)
+        }
+        _ => None,
+    }
+}
