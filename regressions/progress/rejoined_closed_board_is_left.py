@@ -1,17 +1,16 @@
-"""Expected: a tablet that joins a board which is already closed keeps it, also if it stored that board earlier (I29,
-A19).
-0.4.0: if the tablet left the open board with an unarchived edit, the join installs its retained, open copy. The close
-then counts as new, so the sync with `"join"` is complete, and the board is `absent` afterwards.
+"""Expected: a tablet keeps a closed board exactly if its join has `keep_closed`, under any clocks (I29).
+It has left the open board with an unarchived edit, so the sync with `"join"` installs its retained, open copy.
 """
 
 from support.api import get_board_info, update_board
 from support.case import IS_CONTROL, check_condition
+from support.clocks import DAY_S
 from support.fleet import Fleet
 from support.meetings import complete_join, complete_meeting
 from support.operations import build_create, build_set
 
 # The retained copy races with the archive's snapshot.
-BOARD_COUNT = 10
+BOARD_COUNT = 24
 
 fleet = Fleet()
 archive, tablet = fleet.add_node("archive", is_archive=True), fleet.add_node("tablet")
@@ -25,7 +24,9 @@ for index in range(BOARD_COUNT):
         tablet.commit_operations(build_set(board, f"t{index}", status="done"))
         tablet.change_replica_set(leave=[board])
     update_board(archive, board, closed=True)
-    complete_meeting(tablet, archive, join=[board])
+    tablet.send_request("PUT", "/v1/clock", {"offset_s": (index % 3 - 1) * DAY_S})
+    complete_meeting(tablet, archive, join=[board], keep_closed=index % 2 == 0)
     complete_meeting(tablet, archive)
     states.append(get_board_info(tablet, board)["state"])
-check_condition(set(states) == {"active"}, f"after joining {BOARD_COUNT} closed boards, their states are {states}")
+expected = ["active", "absent"] * (BOARD_COUNT // 2)
+check_condition(states == expected, f"with keep_closed true and false in turn, the states are {states}")

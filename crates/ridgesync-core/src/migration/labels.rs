@@ -79,7 +79,6 @@ impl ReleasedLabels {
         };
         let boards = state.directory.union(&self.closed_values.keys().copied().collect());
         let mut events = vec![Event::BoardsLabeled(boards.iter().map(convert_label).collect())];
-        events.extend((!state.applied_write_offs.is_empty()).then_some(Event::UnprovenUpdatesRemoved));
         for (&board, slots) in state.boards.iter().filter(|(_, slots)| slots.is_closed()) {
             let closing = Closing::default().follow_board(slots, self.leaving_boards.contains(board));
             events.push(Event::ClosingChanged(board, closing));

@@ -16,16 +16,16 @@ impl<S: Store> Replica<S> {
     ) -> Result<(), StoreError> {
         let (state, mut changed) = (&self.state, BTreeMap::new());
         for (board, mut label) in labels {
-            // A peer's whole label ends the requests for the updates that a write-off has removed.
-            let is_answer =
-                label.first_name.is_some() && state.labels.get_incomplete_boards().contains(board);
+            let is_final = matches!(label.first_name, Some((NameOrigin::CompleteArchive, _)))
+                && state.labels.get_incomplete_boards().contains(board)
+                && !state.applied_write_offs.is_empty();
             // Tablets ask archives for first names until they get a confirmed one.
-            if let Some((origin, _)) = label.first_name.as_mut().filter(|_| state.is_archive) {
-                *origin = NameOrigin::Confirmed;
+            if let Some((origin, _)) = &mut label.first_name {
+                *origin = if state.is_archive { NameOrigin::Confirmed } else { NameOrigin::Confirmed.min(*origin) };
             }
             let known = changed.get(&board).cloned().unwrap_or_else(|| state.collect_label(board));
-            let merged = label.merge(known.clone());
-            if merged != known || is_answer {
+            let merged = label.merge(if is_final { state.collect_proven_label(board) } else { known.clone() });
+            if merged != known || is_final {
                 changed.insert(board, merged);
             }
         }

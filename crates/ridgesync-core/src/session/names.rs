@@ -2,7 +2,7 @@
 
 use super::wire::{Response, deserialize};
 use crate::serialization::serialize;
-use crate::state::{Label, State};
+use crate::state::{Label, NameOrigin, State};
 use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 
 /// A frame ends once it has this many first names and updates.
@@ -11,7 +11,14 @@ const VALUES_PER_FRAME: usize = 512;
 /// The whole response with the labels of `boards`. It has no pages, because `Request::Names(None)` cannot say which
 /// labels an earlier page has brought.
 pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
-    encode_labels(boards.iter().map(|board| (board, state.collect_label(board))))
+    let is_complete_archive = state.is_archive && !state.lacks_archived_entries();
+    encode_labels(boards.iter().map(|board| {
+        let mut label = state.collect_label(board);
+        if let Some((origin, _)) = label.first_name.as_mut().filter(|_| is_complete_archive) {
+            *origin = NameOrigin::CompleteArchive;
+        }
+        (board, label)
+    }))
 }
 
 /// The whole response with the labels of those of `boards` that have been renamed.

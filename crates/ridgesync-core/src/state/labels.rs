@@ -32,6 +32,8 @@ pub(crate) enum NameOrigin {
     Cached,
     /// The board's creator, or an archive.
     Confirmed,
+    /// The sender is an archive that shows every archived entry, so its label has each archived update that counts.
+    CompleteArchive,
 }
 
 /// A rename, a closing or a reopening. As in a slot, the greater value wins among equal stamps.
@@ -56,7 +58,7 @@ pub(crate) struct Labels {
     updates: OrdMap<BoardId, Arc<[LabelUpdate]>>,
     /// The boards whose first name has [`NameOrigin::Unknown`], and [`NameOrigin::Cached`].
     unconfirmed: [BoardSet; 2],
-    /// The boards that have or had an update without a dot, until a peer's label has completed theirs.
+    /// The boards that have or had an update without a dot, until a peer has completed their label.
     incomplete: BoardSet,
 }
 
@@ -223,15 +225,19 @@ impl State {
         }
     }
 
-    /// After a new write-off, removes the updates without a dot, except those that a board proves valid.
+    /// The label of `board` without the updates that have no dot, unless the board proves that they are not written off.
+    pub fn collect_proven_label(&self, board: BoardId) -> Label {
+        let slots = self.boards.get(&board).filter(|_| !self.shows_written_off());
+        let (proven, mut label) = (slots.map(Label::from_board).unwrap_or_default(), self.collect_label(board));
+        label.updates.retain(|update| update.dot.is_some() || proven.updates.contains(update));
+        label
+    }
+
+    /// Removes the updates that a new write-off may concern without naming their dot.
     pub(super) fn remove_unproven_updates(&mut self) {
         let incomplete = self.labels.incomplete.clone();
         for board in incomplete.iter() {
-            let slots = self.boards.get(&board).filter(|_| !self.shows_written_off());
-            let (proven, mut label) =
-                (slots.map(Label::from_board).unwrap_or_default(), self.collect_label(board));
-            label.updates.retain(|update| update.dot.is_some() || proven.updates.contains(update));
-            self.labels.set_updates(board, label.updates.into());
+            self.labels.set_updates(board, self.collect_proven_label(board).updates.into());
         }
         self.labels.incomplete = incomplete;
     }
