@@ -62,7 +62,7 @@ pub(crate) use properties::build_acceptance;
 pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub(crate) use reserved_names::is_removable_marker;
-pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_restoration};
+pub use restoration::{LogExtent, LoggedOperation, Restoration, build_restoration, needs_restoration};
 pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,

@@ -56,6 +56,17 @@ pub struct Restoration {
     pub is_deferred: bool,
 }
 
+/// What follows if the log lacks an operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LogExtent {
+    /// Nothing: it can still arrive.
+    Partial,
+    /// It can still arrive, but can also be written off. So a missing value gets a substitute, which a later one replaces.
+    PartialWithWriteOffs,
+    /// It is lost, or was never written.
+    Complete,
+}
+
 /// A value in the log.
 #[derive(Clone, Copy)]
 pub(super) struct Version<'a> {
@@ -137,18 +148,18 @@ fn find_unmarked_substitute<'a>(
 }
 
 /// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
-/// applied. Only if `is_log_complete`, an operation that `log` lacks counts as lost or as never written.
+/// applied.
 pub fn build_restoration(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: &[LoggedOperation<'_>],
-    is_log_complete: bool,
+    extent: LogExtent,
 ) -> Restoration {
     let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
         return Restoration::default();
     };
     if let Some((board, data)) = find_copy(boards, board, key) {
-        return restore_values(board, &data, log, is_log_complete);
+        return restore_values(board, &data, log, extent);
     }
     let mut restoration = Restoration::default();
     let Some((scope, delete_stamp)) = find_overruled_move(boards, board, slot) else { return restoration };
@@ -157,8 +168,8 @@ pub fn build_restoration(
     if log.iter().any(is_client_delete) {
         return restoration;
     }
-    restoration.is_deferred = !is_log_complete;
-    if is_log_complete {
+    restoration.is_deferred = extent != LogExtent::Complete;
+    if !restoration.is_deferred {
         // A move beats a delete with its stamp.
         let winner = Location::new(Some(board), delete_stamp);
         for (board, operation) in scope.build_operations(winner, MAX_UNIFORM_LENGTH) {
@@ -174,13 +185,14 @@ pub(crate) fn build_value_restoration(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     log: &[LoggedOperation<'_>],
-    is_log_complete: bool,
+    extent: LogExtent,
 ) -> Restoration {
     let Some((board, copy)) = find_copy(boards, board, key) else { return Restoration::default() };
     let may_substitute =
         copy.content.absent.is_empty() || log.iter().all(|logged| boards.contains_key(&logged.board));
-    let restoration = restore_values(board, &copy, log, is_log_complete && may_substitute);
-    Restoration { is_deferred: restoration.is_deferred && !is_log_complete, ..restoration }
+    let restoration =
+        restore_values(board, &copy, log, if may_substitute { extent } else { LogExtent::Partial });
+    Restoration { is_deferred: restoration.is_deferred && extent != LogExtent::Complete, ..restoration }
 }
 
 /// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and the task has
@@ -213,7 +225,7 @@ fn restore_values(
     board: BoardId,
     slot: &SlotData<'_>,
     log: &[LoggedOperation<'_>],
-    is_log_complete: bool,
+    extent: LogExtent,
 ) -> Restoration {
     let versions = collect_versions(slot, log);
     let winner = Location::find_winning_address(&slot.locations);
@@ -224,6 +236,7 @@ fn restore_values(
     };
     let mut has_substitute =
         slot.content.get_stamp(SUBSTITUTE_FIELD).is_none() && log.iter().any(is_shown_substitute);
+    let substitutes = list_substitutes(log.iter());
     for register in slot.content.registers(board) {
         let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
         if Target::parse(register.name).is_some()
@@ -242,12 +255,15 @@ fn restore_values(
                 .clone()
                 .any(|other| Some(get_class(other)) == latest_class && other.field.value == value)
         };
-        if register.value.is_some_and(|value| latest_class.is_none() || is_latest(value)) {
-            continue;
-        }
         let latest_stamp = latest_class.map(|(stamp, _)| stamp);
-        if latest_stamp != Some(register.stamp) && !is_reserved && !is_log_complete {
-            restoration.is_deferred = true;
+        let is_substitute = latest_stamp != Some(register.stamp) && !is_reserved;
+        // A refill of the log changes no slot, but can bring a later value.
+        restoration.is_deferred |= is_substitute && extent != LogExtent::Complete;
+        if register.value.is_some_and(|value| latest_class.is_none() || is_latest(value))
+            || (is_substitute && extent == LogExtent::Partial)
+            // A value that is shown can come from an entry that damage has removed from the log.
+            || (is_substitute && extent != LogExtent::Complete && register.value.is_some_and(|value| !substitutes.contains(&(register.name, register.stamp, value))))
+        {
             continue;
         }
         let value = (candidates.clone().map(|version| version.field))
@@ -257,9 +273,9 @@ fn restore_values(
         let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
         // With an arrival above the winning key, the next move might not take the value along.
         if restored.rank() <= register.rank() {
-            restored.stamp = register.stamp.successor();
+            restored.stamp = register.stamp.follow_at(0);
         }
-        has_substitute |= latest_stamp != Some(register.stamp) && !is_reserved;
+        has_substitute |= is_substitute;
         length += measure_register(&restored);
         content.push(restored);
     }
@@ -410,7 +426,7 @@ mod tests {
             })
             .collect();
         for (board, slice) in
-            build_restoration(&boards, (destination, log[0].operation.key()), &log, false).slices
+            build_restoration(&boards, (destination, log[0].operation.key()), &log, LogExtent::Partial).slices
         {
             boards[&board].apply_slice(board, Stamp::from_bits(4 << 24), &slice);
         }

@@ -21,10 +21,12 @@ impl<S: Store> Replica<S> {
                 && !state.applied_write_offs.is_empty();
             // Tablets ask archives for first names until they get a confirmed one.
             if let Some((origin, _)) = &mut label.first_name {
-                *origin = if state.is_archive { NameOrigin::Confirmed } else { NameOrigin::Confirmed.min(*origin) };
+                *origin =
+                    if state.is_archive { NameOrigin::Confirmed } else { NameOrigin::Confirmed.min(*origin) };
             }
             let known = changed.get(&board).cloned().unwrap_or_else(|| state.collect_label(board));
-            let merged = label.merge(if is_final { state.collect_proven_label(board) } else { known.clone() });
+            let merged =
+                label.merge(if is_final { state.collect_proven_label(board) } else { known.clone() });
             if merged != known || is_final {
                 changed.insert(board, merged);
             }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_initial_values,
+    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_initial_values,
     build_orphan_repair, build_restoration, build_undeletion, build_value_restoration, can_identify_orphan,
     find_overruled_delete, has_substituted_copy, is_orphan, lacks_create, may_have_unmarked_substitute,
     needs_restoration, parse_slice, visit_changed_slots,
@@ -278,9 +278,15 @@ impl<S: Store> Replica<S> {
         log: &[LoggedOperation<'_>],
         is_log_complete: bool,
     ) -> Restoration {
+        let has_write_offs = !self.state.applied_write_offs.is_empty() && !self.state.shows_written_off();
+        let extent = match (is_log_complete, has_write_offs) {
+            (true, _) => LogExtent::Complete,
+            (false, true) => LogExtent::PartialWithWriteOffs,
+            (false, false) => LogExtent::Partial,
+        };
         match self.state.is_archive {
-            true => build_restoration(&self.state.boards, target, log, is_log_complete),
-            false => build_value_restoration(&self.state.boards, target, log, is_log_complete),
+            true => build_restoration(&self.state.boards, target, log, extent),
+            false => build_value_restoration(&self.state.boards, target, log, extent),
         }
     }
 

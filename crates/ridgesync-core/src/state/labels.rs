@@ -228,7 +228,8 @@ impl State {
     /// The label of `board` without the updates that have no dot, unless the board proves that they are not written off.
     pub fn collect_proven_label(&self, board: BoardId) -> Label {
         let slots = self.boards.get(&board).filter(|_| !self.shows_written_off());
-        let (proven, mut label) = (slots.map(Label::from_board).unwrap_or_default(), self.collect_label(board));
+        let (proven, mut label) =
+            (slots.map(Label::from_board).unwrap_or_default(), self.collect_label(board));
         label.updates.retain(|update| update.dot.is_some() || proven.updates.contains(update));
         label
     }

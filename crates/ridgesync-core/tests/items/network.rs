@@ -331,7 +331,8 @@ impl Network {
                     );
                 }
             }
-            build_restoration(boards, (board, slot.key()), &log, true).slices
+            build_restoration(boards, (board, slot.key()), &log, ridgesync_core::items::LogExtent::Complete)
+                .slices
         });
         restorations.find(|slices| !slices.is_empty()).unwrap_or_default()
     }
