@@ -1,5 +1,5 @@
 """Expected: after the write-off of a closing, no device lists the board as closed (O9).
-Open: a relay that has carried the closing does.
+0.5.0: a relay that has carried the closing does.
 """
 
 from support.api import get_board_info, update_board

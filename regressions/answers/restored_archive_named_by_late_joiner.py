@@ -1,5 +1,5 @@
 """Expected: after the write-off of a rename, all holders of the board show its first name (O9, B5).
-Open: if the restored archive first meets a tablet that joined after the rename, all show the written-off name.
+0.5.0: if the restored archive first meets a tablet that joined after the rename, all show the written-off name.
 """
 
 from support.api import get_board_info, update_board

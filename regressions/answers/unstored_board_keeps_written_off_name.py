@@ -1,5 +1,5 @@
 """Expected: after the write-off of a rename, no device lists that name (O9).
-Open: a tablet that does not store the board lists it until it meets an archive.
+0.5.0: a tablet that does not store the board lists it until it meets an archive.
 """
 
 from support.api import get_board_info

@@ -1,5 +1,5 @@
 """Expected: after a write-off, a field that the lost transaction set has its earlier value (O8, O9, O11).
-Open: if damage has destroyed the last copy of another transaction on that task, the task stays pending.
+0.5.0: if damage has destroyed the last copy of another transaction on that task, the task stays pending.
 """
 
 import signal

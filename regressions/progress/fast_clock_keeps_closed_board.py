@@ -1,5 +1,5 @@
 """Expected: a tablet leaves a board that was closed after its join, whatever its clock reads (I29, G7).
-The binary: with a fast clock, a tablet that joined from a crew mate takes the closing for an earlier one.
+0.5.0: with a fast clock, a tablet that joined from a crew mate takes the closing for an earlier one.
 """
 
 from support.api import get_board_info, update_board

@@ -1,5 +1,5 @@
 """Expected: after a write-off, a field that the lost transaction set has its earlier value (O9, O11).
-Open: the task is pending while the archive misses any other transaction, since that one may have the value.
+0.5.0: the task is pending while the archive misses any other transaction, since that one may have the value.
 """
 
 from support.case import IS_CONTROL, check_condition
