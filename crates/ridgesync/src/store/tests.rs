@@ -486,3 +486,13 @@ fn a_database_in_memory_can_exceed_one_gibibyte() {
     let length = database::get_database_length(&database::connect_reader(&path).unwrap()).unwrap();
     assert!(length > 1 << 30, "the length is {length}");
 }
+
+#[test]
+fn an_earlier_failed_read_does_not_hide_damage() {
+    const EIO: i32 = 5;
+    let directory = tempfile::tempdir().unwrap();
+    let store = DiskStore::open(directory.path(), DeviceId(0)).unwrap();
+    errno::set_errno(errno::Errno(EIO));
+    let result = store.read(|connection, _| Ok(connection.execute_batch("SELECT * FROM lost_table")?));
+    assert!(matches!(result, Err(StoreError::Damaged(_))), "{result:?}");
+}

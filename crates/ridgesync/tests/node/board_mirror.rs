@@ -92,3 +92,21 @@ async fn an_outdated_board_mirror_gets_updates_after_a_failed_rewrite() {
     fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
     assert_eq!(read_count(&fleet.start("a").await, board), Some(4));
 }
+
+#[tokio::test]
+async fn a_left_board_and_the_shown_entries_survive_the_loss_of_the_database() {
+    let fleet = Fleet::new();
+    let (author, node, board) = fleet.start_pair("author", "a").await;
+    commit_increments(&author, board, 5, 10).await;
+    sync_nodes(&node, &author).await;
+    author.shutdown().await.unwrap();
+    node.change_replica_set(vec![], vec![board]).await.unwrap();
+    node.shutdown().await.unwrap();
+    fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
+
+    let (node, joiner, archive) =
+        (fleet.start("a").await, fleet.start("b").await, fleet.start("archive").await);
+    join_board(&joiner, &node, board).await;
+    sync_nodes(&node, &archive).await;
+    assert_eq!([read_count(&joiner, board), read_count(&archive, board)], [Some(5); 2]);
+}
