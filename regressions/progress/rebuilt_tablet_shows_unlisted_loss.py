@@ -9,7 +9,7 @@ import signal
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
 from support.clocks import DAY_S, set_clocks_and_wait
-from support.damage import get_database_path
+from support.damage import get_database_path, remove_mirrored_entries
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_draw, build_supply
@@ -27,6 +27,7 @@ fleet.run_command("revoke", "author", "--yes", "--data-dir", archive.directory)
 
 tablet.kill(signal.SIGTERM)
 if not IS_CONTROL:
+    remove_mirrored_entries(tablet)
     get_database_path(tablet).unlink()
 tablet.start().change_replica_set(join=[other_board])
 for day_count in (0, 3, 6, 9):

@@ -5,6 +5,7 @@ Open: only an archive writes that value for a task of 0.3.0, so the task stays p
 import shutil
 
 from support.case import IS_CONTROL, check_condition
+from support.damage import remove_mirrored_entries
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move, build_set
@@ -24,6 +25,7 @@ complete_meeting(editor, mover)
 mover.kill()
 if not IS_CONTROL:
     editor.kill()
+    remove_mirrored_entries(editor)
     shutil.rmtree(editor.directory + "/store")
     editor.start().sync_with(mate)
     fleet.request_write_off(move_id, mate)

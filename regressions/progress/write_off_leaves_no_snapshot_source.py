@@ -6,7 +6,7 @@ import signal
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_mirrored_entries
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_draw, build_random_text, build_supply
@@ -22,6 +22,7 @@ author.kill()
 holder.commit_operations(build_draw(board, 1))
 holder.kill(signal.SIGTERM)
 if not IS_CONTROL:
+    remove_mirrored_entries(holder)
     path = get_database_path(holder)
     flip_byte(path, max(path.read_bytes().find(note[start : start + 32].encode()) for start in (6000, 6100)))
 holder.start()

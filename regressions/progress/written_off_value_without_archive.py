@@ -5,6 +5,7 @@ Before: only an archive writes that value, so a task whose repair names the lost
 import shutil
 
 from support.case import IS_CONTROL, check_condition
+from support.damage import remove_mirrored_entries
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move, build_set
@@ -21,6 +22,7 @@ complete_meeting(editor, mover)
 mover.kill()
 if not IS_CONTROL:
     editor.kill()
+    remove_mirrored_entries(editor)
     shutil.rmtree(editor.directory + "/store")
     editor.start().sync_with(mate)
     fleet.request_write_off(move_id, mate)

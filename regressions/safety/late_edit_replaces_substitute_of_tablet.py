@@ -4,6 +4,7 @@ import shutil
 
 from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
+from support.damage import remove_mirrored_entries
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move, build_set
@@ -22,6 +23,7 @@ complete_meeting(editor, mover)
 mover.kill()
 if not IS_CONTROL:
     editor.kill()
+    remove_mirrored_entries(editor)
     shutil.rmtree(editor.directory + "/store")
     editor.start().sync_with(mate)
     fleet.request_write_off(move_id, mate)

@@ -7,7 +7,7 @@ import signal
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
-from support.damage import truncate_database
+from support.damage import remove_mirrored_entries, truncate_database
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_draw, build_supply
@@ -23,6 +23,7 @@ tablet.commit_operations(build_draw(board, 1))
 author.change_replica_set(leave=[left_board])
 # After its rebuild the tablet waits for `lost_id`, while the author is offline.
 tablet.kill(signal.SIGTERM)
+remove_mirrored_entries(tablet)
 truncate_database(tablet)
 tablet.start()
 if not IS_CONTROL:

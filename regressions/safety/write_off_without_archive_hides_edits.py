@@ -5,7 +5,7 @@
 import signal
 
 from support.case import IS_CONTROL, check_condition
-from support.damage import truncate_database
+from support.damage import remove_mirrored_entries, truncate_database
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_draw, build_move, build_set, build_supply
@@ -32,6 +32,7 @@ tablet.commit_operations(
 )
 if not IS_CONTROL:
     tablet.kill(signal.SIGTERM)
+    remove_mirrored_entries(tablet)
     truncate_database(tablet)
     tablet.start()
     tablet.sync_with(mate)

@@ -5,7 +5,7 @@ Open: if the items are of 0.3.0, no device shows those edits. In the control, th
 import signal
 
 from support.case import IS_CONTROL, check_condition
-from support.damage import truncate_database
+from support.damage import remove_mirrored_entries, truncate_database
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
@@ -26,6 +26,7 @@ tablet.sync_with(author)
 author.kill()
 tablet.commit_operations(build_set(source, "new", status="done"), build_set(destination, "moved", status="done"))
 tablet.kill(signal.SIGTERM)
+remove_mirrored_entries(tablet)
 truncate_database(tablet)
 tablet.start()
 tablet.sync_with(mate)
