@@ -191,10 +191,10 @@ and an archive refuses writes with `board_joining` until they are all visible. R
 - **Test.** `only_an_archive_waits_for_the_lost_past_of_a_recovered_transaction`, and the regression case `archive_commit_after_rebuild_with_lost_past`.
 - **Cost.** Such an archive accepts no write until meetings have returned that past, or an operator has written it off.
 
-### Open: a tablet whose board mirror is lost or outdated
+### A tablet whose board mirror is lost or outdated
 
 Its next commit does not follow an own transaction whose past is lost. The same refusal was tried on tablets, and [undone](storage.md#recovered-tablet-refuses-writes).
-`commit_after_loss_of_board_mirror` is an expected failure.
+[Detached commits](../decisions/second-copies.md) later fixed `commit_after_loss_of_board_mirror`.
 
 A second attempt added the recovered transactions to the commit's dependencies, without showing them. That case and 150 seeds of the campaign passed. It was undone, since the tablet's cut is then not closed under
 dependencies, and peers adopt it: a joiner took the tablet's snapshot and showed the commit, although neither device had its past.
@@ -249,11 +249,11 @@ The first fix removed all growth and appended no more. In random runs of writes,
 
 **Cost.** A meeting can end incomplete once more. Updates up to the last received data keep their space unless they are obsolete. Those runs accepted 13.4 writes on average before, and 14.5 now.
 
-**Open.** An update also has the tablet's own changes since the last one. If it does not fit, the tablet shows the received data anyway. A rebuild then lacks that, and hides the own transactions that follow it. Refusing the data instead would stop a full tablet's downloads, and was not tried.
+**[Fixed](../decisions/second-copies.md) in 0.6.0.** An update also has the tablet's own changes since the last one. If it does not fit, the tablet shows the received data anyway. A rebuild then lacks that, and hides the own transactions that follow it. Refusing the data instead would stop a full tablet's downloads, and was not tried.
 
 **Failed attempt.** Releasing the reserve when an append to the board mirror does not fit broke the set-up of `full_tablets_never_resume_session` in 16 of 48 runs. Without it, 96 of 96 pass.
 
-**Test.** `damage_on_full_disk_shows_older_state` and `damage_after_refused_write_shows_older_state`. `board_mirror_lacks_space_for_received_data` is an expected failure.
+**Test.** `damage_on_full_disk_shows_older_state` and `damage_after_refused_write_shows_older_state`. `board_mirror_lacks_space_for_received_data` covers the refusal.
 
 ## damaged-authority-enrolls-foreign-device
 
@@ -718,7 +718,7 @@ times, so `enroll` cannot tell it from a directory in which nothing else has hap
 
 **Cost.** If the store is damaged while a short mirror has a lasting bad sector, the recovery keeps failing, as with a [mostly unreadable long one](storage.md#unreadable-mirror-is-kept).
 
-The expected failure `bad_sector_in_short_mirror_blocks_recovery` shows the node that does not start. 0.4.0 fails it too.
+`bad_sector_in_short_mirror_blocks_recovery` shows the node that does not start. It is [fixed](../decisions/second-copies.md) in 0.6.0.
 
 ## no-start-on-full-disk
 
@@ -834,7 +834,7 @@ The expected failure `bad_sector_in_short_mirror_blocks_recovery` shows the node
 
 **Cost.** The [memory for that store](storage.md#large-damaged-archive-cannot-start).
 
-**Open.** A tablet without space for a copy of those entries still refuses writes. Freeing the damaged file while it is read is unsafe: its pages are in no order, and a crash would lose the rest.
+**[Fixed](../decisions/second-copies.md) in 0.6.0.** A tablet without space for a copy of those entries still refuses writes. Freeing the damaged file while it is read is unsafe: its pages are in no order, and a crash would lose the rest.
 
 **Test.** `damaged_archive_without_space` and `damaged_full_tablet_refuses_writes`. `damaged_full_tablet_with_large_custody` is an expected failure.
 
@@ -925,7 +925,7 @@ nothing named the transactions to write off.
 
 **Test.** The regression cases `one_damaged_byte_on_full_disk_blocks_writes`, `past_on_left_board_blocks_writes` and `status_omits_past_that_blocks_writes`.
 
-**Cost.** `commit_after_loss_of_board_mirror` is an expected failure.
+**Cost.** `commit_after_loss_of_board_mirror` failed until 0.6.0.
 
 ## recovery-forgets-revocations
 
@@ -1032,7 +1032,7 @@ nothing named the transactions to write off.
 
 ## rolled-back-file-system-repeats-index
 
-**Open: after a rollback of the whole file system, `enroll` repeats an index.**
+**After a rollback of the whole file system, `enroll` repeats an index.**
 
 **Found by** the fix for a [restored fleet directory](storage.md#init-erases-register), which left it.
 
@@ -1040,10 +1040,10 @@ nothing named the transactions to write off.
 
 **Cause.** A rollback keeps the inodes and times by which `enroll` recognizes a copy.
 
-**Why it stays.** The directory is then exactly as it was before the lost enrollment, so no rule that depends on it can choose another index. Only a random index for every enrollment could, or for each after a reboot or a pause.
+**Why it stayed in 0.5.0.** The directory is then exactly as it was before the lost enrollment, so no rule that depends on it can choose another index. Only a random index for every enrollment could, or for each after a reboot or a pause.
 Indexes would then not be consecutive in plain use, which the tutorial shows and the encoding of cuts saves bytes by.
 
-**Test.** `rolled_back_file_system_repeats_index`, an expected failure.
+**Test.** `rolled_back_file_system_repeats_index`, which [a token in memory](../decisions/device-indexes.md) has fixed.
 
 ## second-copies-fill-gateway-windows
 
