@@ -23,6 +23,7 @@ mod repairs;
 mod repeated_requests;
 mod reports;
 mod restores;
+mod retention;
 mod satellite;
 mod scheduling;
 mod scoped;
