@@ -481,7 +481,7 @@ has not heard of go first.
 
 ## lost-log-holds-back-later-edits
 
-**Open: a tablet that has lost its log shows a transaction that it cannot pass on.**
+**A tablet that has lost its log shows a transaction that it cannot pass on.**
 
 **Found by** the fix that [keeps a tablet's boards](storage.md#rebuild-discards-intact-boards) through a rebuild, which left it.
 
@@ -489,11 +489,11 @@ has not heard of go first.
 
 **Cause.** The board mirror has the effects of received entries, and the mirror has only the device's own entries.
 
-**Why it stays.** Both copies of the entry are destroyed, and the effects on one tablet's boards do not give its other slices, so passing those on would show a part of a transaction.
+**Why it stayed in 0.5.0.** Both copies of the entry are destroyed, and the effects on one tablet's boards do not give its other slices, so passing those on would show a part of a transaction.
 Mirroring every whole entry was tried, and the case passed. It was undone: the mirror of a relay without boards grew from 11 bytes to 4 MB for 4 MB of relay data. That space is outside the relay budget, and eviction does not free it.
 Mirroring only the unarchived entries that the tablet shows was not tried.
 
-**Test.** `lost_log_holds_back_later_edits`, an expected failure.
+**Test.** `lost_log_holds_back_later_edits`, which [entries in the board mirror](../decisions/second-copies.md) have fixed.
 
 ## meeting-ends-after-second-request
 
@@ -1086,7 +1086,7 @@ request that starts late in a silence no longer extends that beyond 250 s.
 
 **Open.** If the tablet has also lost an entry that it shows, it cannot tell whether that one follows the draw, and depends on both. Two changes were considered, and no code was tried. Depending only on the entries that are known to be followed makes an operator write off a lost chain in two rounds. Lowering the cut when a gateway joins changes every such join, while sessions run.
 
-**Test.** `tablet_depends_on_lost_relay_data`, and `a_former_gateway_that_loses_its_log_counts_each_addition_once`, which passed 3,000 seeds. `lost_edit_keeps_relay_dependency` is an expected failure.
+**Test.** `tablet_depends_on_lost_relay_data`, and `a_former_gateway_that_loses_its_log_counts_each_addition_once`, which passed 3,000 seeds. `lost_edit_keeps_relay_dependency` failed until 0.6.0.
 
 **Cost.** A tablet's rebuild walks its unarchived entries once. Not measured.
 

@@ -4,7 +4,6 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Delivery};
 
 use super::EventLoop;
-use crate::board_mirror::read_mirrored_entries;
 use crate::loss_marker::LossMarker;
 use crate::recovery::{rebuild_replica, remove_quarantine};
 use crate::store::read_mirror_for_recovery;
@@ -55,9 +54,6 @@ impl EventLoop {
                     read_mirror_for_recovery(&self.lock.path)?;
                 }
                 self.ingest(Delivery::Damaged(range))?;
-                let mut entries = read_mirrored_entries(&self.lock.path);
-                entries.retain(|entry| (range.first_dot()..=range.last_dot()).contains(&entry.dot));
-                self.ingest(Delivery::Recovered(entries))?;
                 self.flush()?;
                 self.needs_advance = true;
                 Ok(())

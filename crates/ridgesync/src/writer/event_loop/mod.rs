@@ -18,7 +18,7 @@ use ridgesync_core::{BoardId, Change, Delivery, DeviceId, DotSet, Replica, Repli
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
 use super::unsaved_revocations::read_unsaved_notices;
-use crate::board_mirror::BoardMirror;
+use crate::board_mirror::{BoardMirror, read_mirrored_entries};
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::loss_marker::LossMarker;
@@ -430,6 +430,10 @@ impl EventLoop {
         if let Delivery::Damaged(range) = delivery {
             tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
             self.counts.count_damage();
+            let (mut entries, now) = (read_mirrored_entries(&self.lock.path), self.clock.now());
+            entries.retain(|entry| (range.first_dot()..=range.last_dot()).contains(&entry.dot));
+            self.replica().ingest(delivery, now)?;
+            return self.replica().ingest(Delivery::Recovered(entries), now);
         }
         if let Delivery::Archived(cut) = &delivery {
             self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
