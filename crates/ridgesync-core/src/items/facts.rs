@@ -14,8 +14,9 @@ const HAS_ENDED_MOVE: u8 = 16;
 pub struct OperationFacts {
     /// Whether the author showed the item with a suffix. For both halves of a move, that is on the source.
     pub has_suffix: bool,
-    /// For a move out, a delete or the edit of a provisional task, the stamp of the move that had brought the task to this board. It is 0 if a create had,
+    /// For a move out or a delete, the stamp of the move that had brought the task to this board. It is 0 if a create had,
     /// and [`Stamp::MAX`] if that move is unknown.
+    /// For the edit of a provisional task, it is the stamp of that move or create.
     pub ended_move: Stamp,
 }
 

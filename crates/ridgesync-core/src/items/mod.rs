@@ -73,6 +73,7 @@ pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
 pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
+pub(crate) use translation::has_untranslated_operation;
 pub use translation::{ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
 pub(crate) use void_versions::{build_initial_values, build_undeletion, find_overruled_delete, lacks_create};

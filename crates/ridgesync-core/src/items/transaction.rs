@@ -10,7 +10,7 @@ use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLim
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, OperationFacts, SliceOperation,
-    Slot, Value, ValueRef, WriteTime,
+    Slot, SlotData, Value, ValueRef, WriteTime,
 };
 use crate::{BoardId, Stamp};
 
@@ -273,17 +273,16 @@ impl<'a> Transaction<'a> {
             };
             let has_incarnation = key.birth.is_untranslated() && !matches!(effect, Effect::Delete { .. });
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp::ZERO };
-            // The translation of an edit needs the move that had brought its task.
-            let left_slot = item.source.filter(|(source, slot)| {
-                *source == board && (item.board != Some(board) || slot.is_provisional(board))
-            });
-            let is_merged = key.birth == Birth::Unknown
-                && left_slot.is_some_and(|(_, slot)| slot.parse().has_merged_items());
-            let facts = (!is_merged).then(|| OperationFacts {
+            let own_slot = item.source.filter(|(source, _)| *source == board).map(|(_, slot)| slot);
+            let provisional = own_slot.filter(|slot| slot.is_provisional(board)).map(Slot::parse);
+            let ended_move = match item.board == Some(board) {
+                true => provisional.as_ref().and_then(SlotData::location).map(|key| key.stamp),
+                false => own_slot.and_then(|slot| slot.parse().find_winning_move(board)),
+            };
+            // A slot that has merged two tasks has no arrival of its own.
+            let facts = (!provisional.is_some_and(|slot| slot.has_merged_items())).then(|| OperationFacts {
                 has_suffix: item.source.is_some_and(|(_, slot)| slot.has_suffix()),
-                ended_move: left_slot
-                    .and_then(|(_, slot)| slot.parse().find_winning_move(board))
-                    .unwrap_or_default(),
+                ended_move: ended_move.unwrap_or_default(),
             });
             effects.push((
                 board,

@@ -4,15 +4,17 @@
 use std::cell::LazyCell;
 
 use super::Replica;
-use crate::items::{ProvisionalSlots, Translator, WriteOffs};
+use crate::items::{ProvisionalSlots, SliceOperation, Translator, WriteOffs, parse_slice};
 use crate::state::{BoardSource, Defect, Event, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, DotSet};
+use crate::{BoardSet, Cut, DotSet};
 
 /// What this run has examined and translated.
 #[derive(Debug, Default)]
 pub(super) struct BirthProgress {
     slots: ProvisionalSlots,
+    /// The visible cut when `slots` last searched the boards.
+    searched_cut: Option<Cut>,
     /// An archive keeps it once its boards have had a provisional slot, so other fleets pay nothing for it.
     translator: Option<Translator>,
     /// Whether a translation of the visible entries is staged.
@@ -78,7 +80,31 @@ impl<S: Store> Replica<S> {
 
     /// Marks the boards that have gained a provisional slot. Returns whether any board has that mark.
     pub(super) fn mark_provisional_boards(&mut self) -> Result<bool, StoreError> {
-        let boards = self.births.slots.find_changed_boards(&self.state.boards);
+        let state = &self.state;
+        let (boards, supplies) = self.births.slots.find_changes(&state.boards);
+        let searched = self.births.searched_cut.replace(state.visible.clone());
+        let mut boards = Vec::from_iter(boards.iter());
+        if state.needs_upgrade() {
+            let edited = state.boards.iter().filter(|(_, slots)| slots.has_edited_released_slot());
+            boards.extend(edited.map(|(board, _)| *board));
+        } else if !supplies.is_empty() && self.births.translator.is_none() {
+            let mut dots = state.visible.difference(searched.as_ref().unwrap_or(&self.flushed.0.visible));
+            if !state.visible.is_subset(&state.whole) {
+                // These are replayed on a snapshot.
+                dots.insert_all(&state.visible.difference(&state.archived));
+            }
+            self.store.scan_dots(&dots, &mut |entry| {
+                for (board, slice) in entry.slices() {
+                    let mut operations = parse_slice(slice).filter(SliceOperation::may_need_translation);
+                    boards.extend(
+                        operations
+                            .any(|other| supplies.contains(&(board, other.item.to_vec())))
+                            .then_some(board),
+                    );
+                }
+            })?;
+        }
+        let boards = BoardSet::from_iter(boards);
         if !boards.is_subset(self.state.replacements.get_boards(Defect::ProvisionalIds)) {
             self.record(Event::DefectFound(Defect::ProvisionalIds, boards))?;
         }
@@ -94,7 +120,7 @@ impl<S: Store> Replica<S> {
         let boards = changed.union(&BoardSet::union_all(self.state.list_replacement_groups()));
         let boards = boards.iter().map(|board| (board, BoardSource::Log)).collect();
         self.record(Event::Installed { boards, added: DotSet::new() })?;
-        self.births.slots.find_changed_boards(&self.state.boards);
+        self.births.slots.find_changes(&self.state.boards);
         self.births.translator = self.state.is_archive.then_some(translator);
         // The entries have other lengths, and the journal refers to their former slices.
         self.finish_removal()

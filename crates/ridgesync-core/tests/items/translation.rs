@@ -10,7 +10,7 @@ impl Network {
     /// Translates the log of `device` if that is whole, and otherwise relabels its slots.
     pub fn assign_births(&mut self, index: usize) {
         let device = &mut self.devices[index];
-        device.is_provisional |= !device.provisional_slots.find_changed_boards(&device.boards).is_empty();
+        device.is_provisional |= !device.provisional_slots.find_changes(&device.boards).0.is_empty();
         if device.is_provisional && device.has_complete_log {
             return self.replace_provisional_boards(index);
         }
@@ -37,11 +37,7 @@ impl Network {
         device.boards =
             device.boards.keys().map(|&board| (board, replay_entries(entries.clone(), board))).collect();
         device.provisional_slots = ProvisionalSlots::default();
-        assert!(
-            device.provisional_slots.find_changed_boards(&device.boards).is_empty(),
-            "{:?}",
-            device.boards
-        );
+        assert!(device.provisional_slots.find_changes(&device.boards).0.is_empty(), "{:?}", device.boards);
     }
 
     /// Translates the entries of `device`, and checks that every device gets the same result. An odd device has received

@@ -8,7 +8,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, View};
 
 use super::index::HistoryIndex;
-use super::operations::hash_birth;
+use super::operations::{TRANSLATED_BIRTH_HASH, hash_birth};
 use super::posting::{Posting, hash_id, push_postings};
 use super::scan::collect_in_parallel;
 use super::segment::{PageCache, Segment};
@@ -24,6 +24,8 @@ pub(super) type SlotKey = (BoardId, Birth);
 #[derive(Default)]
 pub(super) struct Lineages<'a> {
     by_slot: BTreeMap<SlotKey, Birth>,
+    /// The lineage of each board's provisional slot, which has also applied operations with a translated birth.
+    provisional: BTreeMap<BoardId, Birth>,
     postings: Vec<(Birth, Posting)>,
     /// The slots on active boards, with their lineages.
     slots: Vec<(Birth, &'a Slot)>,
@@ -62,7 +64,7 @@ impl<'a> Lineages<'a> {
     }
 
     pub(super) fn get_lineage(&self, slot: SlotKey) -> Option<Birth> {
-        self.by_slot.get(&slot).copied()
+        self.by_slot.get(&slot).or(self.provisional.get(&slot.0).filter(|_| slot.1.is_translated())).copied()
     }
 
     pub(super) fn list_slots(&self, lineage: Birth) -> impl Iterator<Item = &'a Slot> {
@@ -127,17 +129,26 @@ impl<'a> Lineages<'a> {
                     Some(postings) => postings,
                     None => postings_by_board.entry(board).or_insert(read_postings(board)?),
                 };
-                // After a collision of birth hashes, a posting names an entry that has no edit of the lineage.
-                for &posting in postings.get(&hash_birth(birth)).into_iter().flatten() {
-                    lineages.postings.push((lineage, posting));
-                    pending.push((posting.linked_board, birth));
-                }
                 let slot =
                     view.boards().get(&board).and_then(|state| state.get_slot_by_key(ItemKey { id, birth }));
+                let is_provisional = slot.is_some_and(|slot| slot.is_provisional(board));
+                lineages.provisional.extend(is_provisional.then_some((board, lineage)));
+                let hashes =
+                    [hash_birth(birth)].into_iter().chain(is_provisional.then_some(TRANSLATED_BIRTH_HASH));
+                // After a collision of birth hashes, a posting names an entry that has no edit of the lineage.
+                for &posting in hashes.filter_map(|hash| postings.get(&hash)).flatten() {
+                    lineages.postings.push((lineage, posting));
+                    pending.extend(
+                        (slot.is_some() || !birth.is_translated()).then_some((posting.linked_board, birth)),
+                    );
+                }
                 lineages.slots.extend(slot.map(|slot| (lineage, slot)));
                 // A transaction that creates and moves a task has no arrival that leads back to the board of the create.
                 pending.extend(birth.board().map(|birth_board| (birth_board, birth)));
-                if birth.is_successor_on(board) {
+                // A tablet's log keeps the untranslated operations of a task that its board shows with a birth.
+                let is_only_released =
+                    || list_births(board).filter(|other| other.is_from_earlier_release()).eq([birth]);
+                if birth.is_successor_on(board) || (birth.is_translated() && is_only_released()) {
                     pending.push((board, Birth::Unknown));
                 } else if birth == Birth::Unknown {
                     pending.extend(

@@ -48,8 +48,11 @@ fn is_substitute_create(operation: &SliceOperation<'_>) -> bool {
         && operation.time.is_some_and(|time| time.stamp.seconds() == 0 && time.wall_s > 0)
 }
 
+/// The hash of every translated birth, since a provisional slot does not tell which one its task has.
+pub(super) const TRANSLATED_BIRTH_HASH: u16 = 0;
+
 pub(super) fn hash_birth(birth: Birth) -> u16 {
-    birth.compute_hash() as u16
+    if birth.is_translated() { TRANSLATED_BIRTH_HASH } else { birth.compute_hash() as u16 }
 }
 
 /// The fields that the author of a move showed, with the stamps of their writes.

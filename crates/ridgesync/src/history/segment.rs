@@ -16,7 +16,7 @@ use crate::files::replace_file;
 use crate::store::{read_checksummed, write_checksummed};
 
 /// A segment with another version is removed, and its entries are indexed again.
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 /// About 3.5 KiB.
 const POSTINGS_PER_PAGE: usize = 256;

@@ -25,7 +25,9 @@ impl BirthKindModel {
             return Birth::Unknown;
         }
         self.previous_kind = usize::from(!is_task);
-        let generation = self.generations.code(coder, birth.generation().into()) as u32;
+        // The usual generation of a translated birth, 2^30, becomes 1.
+        let generation =
+            (self.generations.code(coder, birth.generation().rotate_left(2).into()) as u32).rotate_right(2);
         if is_task { Birth::Task { board: own_board, generation } } else { Birth::Supply { generation } }
     }
 }

@@ -21,7 +21,7 @@ use self::namesakes::translate_namesakes;
 use self::origins::{Origins, hash_id};
 pub use self::provisional::{ProvisionalSlots, Relabeling};
 use super::reserved_names::is_identity_marker;
-use super::{Birth, Effect, SliceOperation, parse_slice};
+use super::{Birth, BoardMap, Effect, SliceOperation, parse_slice};
 use crate::causality::Ancestry;
 use crate::store::{Store, StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Dot, DotSet, Entry, EntryRef, Stamp};
@@ -152,6 +152,14 @@ impl Translator {
     }
 }
 
+/// Whether `boards` may have applied the translation of `entry` in its place.
+pub(crate) fn has_untranslated_operation(entry: EntryRef<'_>, boards: &BoardMap) -> bool {
+    list_released_operations(entry).any(|(board, operation)| {
+        operation.may_need_translation()
+            && boards.get(&board).is_some_and(|state| state.has_translated_slot(operation.item))
+    })
+}
+
 fn list_released_operations(entry: EntryRef<'_>) -> impl Iterator<Item = (BoardId, SliceOperation<'_>)> {
     entry.slices().flat_map(|(board, slice)| {
         parse_slice(slice)
@@ -166,20 +174,24 @@ impl SliceOperation<'_> {
         self.birth.is_from_earlier_release() && !self.item.is_empty()
     }
 
-    /// Whether its effect alone shows that its item is a supply.
+    /// Whether it shows by itself that its item is a supply.
     fn is_on_supply(&self) -> bool {
         match &self.effect {
-            Effect::Create { counters: amounts, .. } | Effect::Update { deltas: amounts, .. } => {
-                !amounts.is_empty()
+            Effect::Create { counters, .. } => !counters.is_empty(),
+            // This release's edit of a provisional task names an arrival.
+            Effect::Update { deltas, .. } => {
+                !deltas.is_empty()
+                    || (self.birth == Birth::Unknown
+                        && self.facts.is_some_and(|facts| facts.ended_move == Stamp::ZERO))
             }
             effect => matches!(effect, Effect::Delete { is_supply: true, .. }),
         }
     }
 
-    /// The create of a supply with an incarnation can have replaced a task.
-    fn may_need_translation(&self) -> bool {
+    /// Whether translation may change it. The create of a supply with an incarnation can have replaced a task.
+    pub(crate) fn may_need_translation(&self) -> bool {
         let may_replace = matches!(self.effect, Effect::Create { .. }) && self.incarnation != Stamp::ZERO;
-        self.birth.is_untranslated() && (may_replace || !self.is_on_supply())
+        self.birth.is_untranslated() && !self.item.is_empty() && (may_replace || !self.is_on_supply())
     }
 
     /// The same operation on the task with `birth`, without the registers by which earlier releases told tasks apart.

@@ -20,7 +20,7 @@ use crate::{BoardId, BoardSet, Stamp};
 /// Follows the changes of one device's boards.
 #[derive(Clone, Debug, Default)]
 pub struct ProvisionalSlots {
-    /// The boards as of the last call of `find_changed_boards`, and of `list_relabelings`.
+    /// The boards as of the last call of `find_changes`, and of `list_relabelings`.
     searched_boards: BoardMap,
     relabeled_boards: BoardMap,
     /// By the hash of an id, the boards with a slot of a moved task of an earlier release.
@@ -35,27 +35,23 @@ pub struct Relabeling {
 }
 
 impl ProvisionalSlots {
-    /// The members of `boards` on which a provisional slot has changed since the last call.
-    pub fn find_changed_boards(&mut self, boards: &BoardMap) -> BoardSet {
-        let (earlier, mut changed) =
-            (std::mem::replace(&mut self.searched_boards, boards.clone()), Vec::new());
+    /// The members of `boards` on which a provisional slot has changed since the last call. Also returns each changed supply
+    /// whose board has a translated task with its id: an untranslated operation on that task changes the supply's slot.
+    pub fn find_changes(&mut self, boards: &BoardMap) -> (BoardSet, BTreeSet<(BoardId, Vec<u8>)>) {
+        let earlier = std::mem::replace(&mut self.searched_boards, boards.clone());
+        let (mut changed, mut supplies) = (Vec::new(), BTreeSet::new());
         visit_changed_slots(boards, &earlier, |board, slot| {
             let key = slot.key();
-            if !key.birth.is_untranslated() || key.id.is_empty() || changed.last() == Some(&board) {
+            if !key.birth.is_untranslated() || changed.last() == Some(&board) {
                 return;
             }
-            let data = slot.parse();
-            // The create of a supply with an incarnation can have replaced a task.
-            let has_new_incarnation = |state: &BoardState| {
-                state.get_slot_by_key(key).map_or(Stamp::ZERO, |slot| slot.parse().incarnation)
-                    < data.incarnation
-                    && state.slots_with_id(key.id).any(|other| other.key().birth.is_translated())
-            };
-            if data.is_provisional(board) || earlier.get(&board).is_some_and(has_new_incarnation) {
+            if slot.is_provisional(board) {
                 changed.push(board);
+            } else if boards[&board].has_translated_slot(key.id) {
+                supplies.insert((board, key.id.to_vec()));
             }
         });
-        changed.into_iter().collect()
+        (changed.into_iter().collect(), supplies)
     }
 
     /// What the slots need that have changed since the last call. Apply the result, and repeat until it is empty.
@@ -157,6 +153,20 @@ fn parse_released_task(board: BoardId, slot: &Slot) -> Option<SlotData<'_>> {
 }
 
 impl BoardState {
+    /// Whether a task with `id` has a slot with a translated birth.
+    pub(crate) fn has_translated_slot(&self, id: &[u8]) -> bool {
+        self.slots_with_id(id).any(|slot| slot.key().birth.is_translated())
+    }
+
+    /// Whether a slot without a birth has applied more than a create, so that it may have merged a task into a supply.
+    pub(crate) fn has_edited_released_slot(&self) -> bool {
+        self.slots().any(|slot| {
+            slot.key().birth == Birth::Unknown
+                && !slot.id_bytes().is_empty()
+                && slot.tallies().slice_count > 1
+        })
+    }
+
     /// Applies `relabeling` to this state of `board`.
     pub fn relabel_slots(&mut self, board: BoardId, relabeling: &Relabeling) {
         if !relabeling.targets.is_empty() {

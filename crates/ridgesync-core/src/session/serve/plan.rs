@@ -6,6 +6,7 @@ use super::backlog::Backlog;
 use super::repairs::RepairShare;
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
+use crate::items::has_untranslated_operation;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::history::History;
@@ -213,12 +214,11 @@ impl<'a> Plan<'a> {
 
     /// Whether the boards have applied `selection` as it is, which a state transfer and a dictionary need.
     pub fn has_applied_unchanged(&self, selection: &Selection) -> bool {
-        let exclusion = self.inputs.state.get_exclusion();
-        !selection
-            .entries
-            .iter()
-            .chain(&selection.unsent)
-            .any(|entry| exclusion.changes_entry(entry.as_ref()))
+        let (exclusion, state) = (self.inputs.state.get_exclusion(), self.inputs.state);
+        !selection.entries.iter().chain(&selection.unsent).map(Entry::as_ref).any(|entry| {
+            exclusion.changes_entry(entry)
+                || (!state.is_archive && has_untranslated_operation(entry, &state.boards))
+        })
     }
 
     /// Reads the entries up to `target`, without those of `skipped`. The ones outside `archived` are whole.
