@@ -145,14 +145,15 @@ impl Fleet {
 
     fn operate_device(&mut self, index: usize, action: &Action) {
         let now = self.network.get_time(index);
+        let peers = self.list_devices();
         let (device, disk) = (&mut self.network.devices[index], &mut self.disks[index]);
         match *action {
-            Action::Meet { peer, relay, is_metered, byte_limit, is_live } => {
-                if peer != index && !self.disks[peer].is_destroyed {
-                    let round_trip_ms = if is_metered { METERED_ROUND_TRIP_MS } else { 2 };
-                    self.network.connect([index, peer], [relay, true], round_trip_ms);
-                    self.run_last_connection(byte_limit, is_live);
-                }
+            Action::Meet { peer, relay, is_metered, byte_limit, is_live }
+                if peer != index && peers.contains(&peer) =>
+            {
+                let round_trip_ms = if is_metered { METERED_ROUND_TRIP_MS } else { 2 };
+                self.network.connect([index, peer], [relay, true], round_trip_ms);
+                self.run_last_connection(byte_limit, is_live);
             }
             Action::Disconnect => self.network.disconnect(index),
             Action::ToggleBoard(board) if !device.config.is_archive => {

@@ -67,8 +67,7 @@ impl ItemHistory<'_> {
                 || commits[*commit].clock_s < winning.clock_s
                 || is_followed && history.written_off.is_empty() && !history.is_import(*commit)
         };
-        !losing.possible_past.contains(&winner)
-            && !(history.has_fast_archive && self.has_moved())
+        !(losing.possible_past.contains(&winner) || history.has_fast_archive && self.has_moved())
             && winning.clock_s > losing.clock_s.max(losing.true_time_s)
             && self.writes.iter().all(is_overwritten_by_both)
     }
