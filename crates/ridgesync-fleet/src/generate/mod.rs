@@ -36,7 +36,7 @@ pub struct GenerateArguments {
     #[arg(long, requires = "tiny", conflicts_with = "relays_only")]
     pub backlogs: bool,
     /// With --tiny: draw many deletes, duplicate ids and joins, and idle days after the last write.
-    #[arg(long, requires = "tiny", conflicts_with_all = ["relays_only", "backlogs"])]
+    #[arg(long, requires = "tiny", conflicts_with = "backlogs")]
     pub seasons: bool,
     #[command(flatten)]
     #[allow(missing_docs)]
@@ -73,12 +73,15 @@ pub enum TinyKind {
     Backlogs,
     /// See [`GenerateOptions::draw_tiny_seasons`].
     Seasons,
+    /// See [`GenerateOptions::draw_tiny_combined`].
+    Combined,
 }
 
 impl TinyKind {
     /// The kind that `--relays-only`, `--backlogs` and `--seasons` select.
     pub fn from_flags(relays_only: bool, backlogs: bool, seasons: bool) -> Self {
         match (relays_only, backlogs, seasons) {
+            (true, _, true) => Self::Combined,
             (true, _, _) => Self::RelaysOnly,
             (_, true, _) => Self::Backlogs,
             (_, _, true) => Self::Seasons,
@@ -94,6 +97,7 @@ pub fn generate_tiny_scenario(seed: u64, kind: TinyKind) -> Scenario {
         TinyKind::RelaysOnly => GenerateOptions::draw_tiny_relayed,
         TinyKind::Backlogs => GenerateOptions::draw_tiny_backlogs,
         TinyKind::Seasons => GenerateOptions::draw_tiny_seasons,
+        TinyKind::Combined => GenerateOptions::draw_tiny_combined,
     };
     generate_scenario(&draw_options(seed)).expect("tiny options are within their ranges")
 }

@@ -311,6 +311,25 @@ impl GenerateOptions {
         }
     }
 
+    /// The options of [`Self::draw_tiny_relayed`] with the content of [`Self::draw_tiny_seasons`]. Each device has several
+    /// faults, such as restores and wrong clocks, and the archive loses its disk and writes off what is missing.
+    pub fn draw_tiny_combined(seed: u64) -> Self {
+        let (relayed, seasons) = (Self::draw_tiny_relayed(seed), Self::draw_tiny_seasons(seed));
+        let random = &mut create_random(seed, Stream::Options, 3);
+        Self {
+            boards: seasons.boards,
+            boards_per_tablet: seasons.boards_per_tablet,
+            uuid_ids: seasons.uuid_ids,
+            delete_share: seasons.delete_share,
+            duplicate_id_share: seasons.duplicate_id_share,
+            idle_days: seasons.idle_days,
+            faults_per_day: random.random_range(2.0..8.0) * 24.0 / relayed.hours,
+            archive_loss_hour: Some(relayed.hours * random.random_range(0.3..1.0)),
+            write_offs: relayed.tablets > 2,
+            ..relayed
+        }
+    }
+
     pub(super) fn board_count(&self) -> usize {
         self.boards.unwrap_or(self.tablets * 5)
     }

@@ -30,8 +30,9 @@ pub struct CampaignArguments {
     /// Draw about 2,500 transactions, slow satellite links that often stall, and dictionary faults.
     #[arg(long, conflicts_with = "relays_only")]
     pub backlogs: bool,
-    /// Draw many deletes, duplicate ids and joins, and let the retention period pass after the last write.
-    #[arg(long, conflicts_with_all = ["relays_only", "backlogs"])]
+    /// Draw many deletes, duplicate ids and joins, and let the retention period pass after the last write. With
+    /// --relays-only, every seed also has faults and loses an archive's disk.
+    #[arg(long, conflicts_with = "backlogs")]
     pub seasons: bool,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
     /// take more than the one round trip that the checker allows. See journal/decisions/round-trip-check.md.
@@ -101,7 +102,7 @@ fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
     let (mut rng, defaults) = (ChaCha8Rng::seed_from_u64(seed), SimulationOptions::default());
     let mut choose = |values: &[u64]| *values.choose(&mut rng).expect("values is not empty");
     let retentions_s: &[u64] = match kind {
-        TinyKind::RelaysOnly => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
+        TinyKind::RelaysOnly | TinyKind::Combined => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
         TinyKind::Backlogs => &[defaults.retention_s],
         TinyKind::Direct | TinyKind::Seasons => {
             &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s]
@@ -130,6 +131,7 @@ fn format_commands(seed: u64, kind: TinyKind) -> String {
             TinyKind::RelaysOnly => " --relays-only",
             TinyKind::Backlogs => " --backlogs",
             TinyKind::Seasons => " --seasons",
+            TinyKind::Combined => " --relays-only --seasons",
         },
         if silent_cuts { " --silent-cuts" } else { "" },
         if random_tuning { " --random-tuning" } else { "" },

@@ -180,10 +180,18 @@ impl ItemHistory<'_> {
                 return Err(format!("listed move: no move to {destination} has a concurrent move or delete"));
             }
         }
+        let is_last = |commit: usize| {
+            let copies = &self.history.requests[commits[commit].request].copies;
+            locations
+                .iter()
+                .all(|(other, _)| copies.iter().all(|copy| !commits[*other].possible_past.contains(copy)))
+        };
         for (commit, write) in moves().filter(|_| self.list_creates().len() == 1) {
-            let is_last = locations.iter().all(|(other, _)| !commits[*other].possible_past.contains(commit));
+            // The conflict closes when the task leaves the winner's board.
+            let mut rivals = locations.iter().filter(|(other, _)| self.is_concurrent(*commit, *other));
+            let is_open = is_last(*commit) && rivals.all(|(rival, _)| is_last(*rival));
             let is_unique = moves().filter(|(_, other)| other.value == write.value).count() == 1;
-            if is_last && is_unique && !listed.iter().chain(&board).any(|board| leads_to(write, board)) {
+            if is_open && is_unique && !listed.iter().chain(&board).any(|board| leads_to(write, board)) {
                 return Err(format!("unlisted move: request {} has lost", commits[*commit].request));
             }
         }
