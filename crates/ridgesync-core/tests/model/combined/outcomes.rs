@@ -167,8 +167,11 @@ impl ItemHistory<'_> {
         let leads_to = |write: &Write, board: &BoardId| write.value == Some(board.to_string().into());
         let moves = || locations.iter().filter(|(_, write)| is_move(write));
         for destination in listed {
-            let has_rival =
-                |commit: usize| locations.iter().any(|(other, _)| self.is_concurrent(commit, *other));
+            let has_rival = |commit: usize| {
+                self.writes.iter().any(|(other, write)| {
+                    write.register == Register::Location && self.is_concurrent(commit, *other)
+                })
+            };
             let written_off = self
                 .writes
                 .iter()
