@@ -16,6 +16,7 @@ pub struct NodeStatus {
     #[serde(flatten)]
     pub info: DeviceInfo,
     /// Whether a peer has refused this device as revoked. It still reads and writes, but its edits no longer spread.
+    #[serde(default)]
     pub is_revoked: bool,
     /// Its boards, held-back transactions, relay data and peers.
     #[serde(flatten)]

@@ -6,7 +6,7 @@ import { labelBoards, listBoards } from "./directory.js";
 import { createButton, createElement, createParagraph, formatError } from "./dom.js";
 import { isolateText } from "./format.js";
 import { Form, openWriteForm } from "./forms.js";
-import { createAddressField, runSync } from "./sync.js";
+import { createAddressField, downloadBoards, runSync } from "./sync.js";
 
 /** @import {Board} from "./api.js" */
 /** @import {Choice} from "./controls.js" */
@@ -86,7 +86,7 @@ export function openJoinForm(onJoined) {
     if (join.length === 0) throw new Error("Choose at least one board.");
     await changeReplicaSet({ join });
     onJoined(join[0]);
-    if (address.input.value.trim()) runSync({ address: address.input.value, relay: false });
+    if (address.input.value.trim()) downloadBoards(address.input.value, join);
   });
 }
 

@@ -148,7 +148,7 @@ function describeBoard(board) {
   }
   const status = getStatus();
   const heldBackCount = status?.held_back_counts[board.id] ?? 0;
-  const timeS = board.current_as_of_s;
+  const timeS = board.current_as_of_s && (status?.archive_disconnected_since_s ?? board.current_as_of_s);
   const sentences = [
     board.closed && "Closed.",
     timeS === null

@@ -71,19 +71,24 @@ class FieldEditor {
     this.#editor.input.focus();
   }
 
-  /** Displays `value`. If the user has typed another, it is displayed beside that. @param {Value | null} value */
+  /**
+   * Displays `value`. If the user has typed another, it is displayed beside that, and the result is a sentence with both.
+   * @param {Value | null} value
+   */
   showStoredValue(value) {
-    if (value === this.seenValue) return;
+    if (value === this.seenValue) return "";
     const typedText = this.isChanged() ? this.#editor.input.value : null;
     // The editor of a boolean cannot hold what the user has typed.
     if (value !== null && !(typeof value === "boolean" && typedText !== null)) this.setType(value);
     const { input } = this.#editor;
     input.value = String(value ?? "");
     [this.seenValue, this.#seenText] = [value, input.value];
-    if (typedText === null) return;
+    if (typedText === null) return "";
     input.value = typedText;
     this.#note.textContent =
       value === null ? "Removed while you were editing." : `Changed while you were editing, to: ${isolateText(value)}`;
+    const stored = value === null ? "has been removed" : `is now "${isolateText(value)}"`;
+    return `${isolateText(this.#name)} ${stored}, and you typed "${isolateText(typedText)}".`;
   }
 }
 
@@ -102,9 +107,15 @@ export class FieldEditors {
   /** @type {Map<string, Value | undefined>} A value with each field's type on the board. */
   #boardSamples = new Map();
   #reservedNames;
+  #counterNames;
 
-  /** @param {string} board @param {string[]} reservedNames The fields that other controls of the form edit. */
-  constructor(board, reservedNames = []) {
+  /**
+   * @param {string} board
+   * @param {string[]} counterNames The item's counters, whose names no new field may have.
+   * @param {string[]} reservedNames The fields that other controls of the form edit.
+   */
+  constructor(board, counterNames, reservedNames = []) {
+    this.#counterNames = counterNames.map((name) => name.toLowerCase());
     this.#reservedNames = reservedNames;
     // The type of a new field depends on `#boardSamples`.
     this.#newName.input.disabled = true;
@@ -132,11 +143,11 @@ export class FieldEditors {
     return editor;
   }
 
-  /** @param {Fields} fields */
+  /** Returns a sentence for each of `fields` that another writer has changed under the user's input. @param {Fields} fields */
   showStoredFields(fields) {
     const stored = new Map(Object.entries(fields));
     for (const [name, value] of stored) this.addEditor(name, value);
-    for (const [name, editor] of this.#editors) editor.showStoredValue(stored.get(name) ?? null);
+    return [...this.#editors].map(([name, editor]) => editor.showStoredValue(stored.get(name) ?? null)).filter(Boolean);
   }
 
   /** Returns the fields that the user changed, with `null` for a removal, and the values that they replace. */
@@ -167,6 +178,8 @@ export class FieldEditors {
   /** Without `sample`, the field has its type on the board. Returns why it cannot be added, or "". @param {string} name @param {Value | null} sample */
   #addTypedEditor(name, sample) {
     if (this.#reservedNames.includes(name)) return `The form already has the field ${isolateText(name)}, at its top.`;
+    if (this.#counterNames.includes(name.toLowerCase()) && !this.#editors.has(name))
+      return `${isolateText(name)} is a count of this supply, so no field can have that name.`;
     const editor = this.addEditor(name, this.#boardSamples.get(name) ?? null);
     if (sample !== null) {
       if (editor.seenValue !== null && getTypeName(sample) !== editor.typeName)

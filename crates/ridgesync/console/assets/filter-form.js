@@ -7,13 +7,16 @@ import { createLoadingElement, Form } from "./forms.js";
 
 /** @typedef {{filter?: string, sort?: string, descending?: boolean}} Selection The query parameters. */
 
+/** Ascending, then descending. Text has no rank: `medium` follows `high`. */
+const ORDER_LABELS = ["1 to 9, A to Z", "9 to 1, Z to A"];
+
 /** @param {Selection} selection */
 export function describeSelection({ filter, sort, descending }) {
   const conditions = Object.entries(parseJson(filter ?? "{}")).map(([name, value]) => formatField(name, value));
   return [
     conditions.length > 0 && `Only ${conditions.join(", ")}.`,
     (sort !== undefined || descending) &&
-      `Sorted by ${isolateText(sort ?? "id")}, ${descending ? "highest" : "lowest"} first.`,
+      `Sorted by ${isolateText(sort ?? "id")}, ${ORDER_LABELS[Number(Boolean(descending))]}.`,
   ]
     .filter(Boolean)
     .join(" ");
@@ -24,10 +27,10 @@ export function openFilterForm(board, selection, onApply) {
   const field = createSelect("Filter by", [{ label: "Nothing", value: "" }]);
   const value = createSelect("With the value", []);
   const sort = createSelect("Sort by", [{ label: "Id", value: "" }]);
-  const order = createSelect("Order", [
-    { label: "Lowest first", value: "false" },
-    { label: "Highest first", value: "true" },
-  ]);
+  const order = createSelect(
+    "Order",
+    ORDER_LABELS.map((label, index) => ({ label, value: String(index > 0) })),
+  );
   const controls = createLoadingElement(async () => {
     const summaries = await listFields(board);
     const fields = summaries.filter(({ is_counter }) => !is_counter);

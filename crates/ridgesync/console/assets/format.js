@@ -7,11 +7,13 @@ let clockDifferenceS = 0;
 
 /**
  * Returns users' text for use in a sentence. If it may have right-to-left letters, which start at U+0590, or
- * direction controls, Unicode isolates keep it from reordering its neighbors.
+ * direction controls, Unicode isolates keep it from reordering its neighbors. A line end closes an isolate, so each
+ * line gets its own.
  * @param {Value} value
  */
 export function isolateText(value) {
-  return /[\u0590-\uffff]/.test(String(value)) ? `\u2068${value}\u2069` : String(value);
+  const text = String(value);
+  return /[\u0590-\uffff]/.test(text) ? text.replace(/[^\n\r\u0085\u2029]+/g, "\u2068$&\u2069") : text;
 }
 
 /** @param {Pick<Item, "fields">} item */

@@ -59,7 +59,12 @@ export class Form {
     };
     this.#dialog = createElement("dialog", { ariaLabel: title, onclose: () => this.#dialog.remove() }, form);
     // A browser lets a page cancel only the first of two close requests, but every Escape key press.
-    this.#dialog.onkeydown = (event) => void (event.key === "Escape" && this.#protectInput(event));
+    // The dialog gets no key event while its focused control is disabled.
+    const protectFromEscape = (/** @type {KeyboardEvent} */ event) => {
+      if (event.key === "Escape" && this.#dialog.matches("dialog:last-of-type")) this.#protectInput(event);
+    };
+    addEventListener("keydown", protectFromEscape);
+    this.#dialog.addEventListener("close", () => removeEventListener("keydown", protectFromEscape));
     this.#dialog.oncancel = (event) => this.#protectInput(event);
     this.#dialog.onpointerdown = () => void (this.#debounceTimer && this.#debounceInput());
     document.body.append(this.#dialog);
@@ -68,6 +73,16 @@ export class Form {
 
   close() {
     this.#dialog.close();
+  }
+
+  /** Hides this form, with its input, until `other` closes. Without input, it closes. @param {Form} other */
+  hideBehind(other) {
+    if (!this.#hasInput) return this.close();
+    this.#dialog.hidden = true;
+    other.#dialog.addEventListener("close", () => {
+      this.#dialog.hidden = false;
+      this.#dialog.focus();
+    });
   }
 
   /** @param {string} text @param {"warning" | "failure"} severity */
@@ -116,6 +131,13 @@ export class Form {
     const controller = new AbortController();
     this.#dialog.addEventListener("close", () => controller.abort());
     addEventListener("writeunresolved", () => this.waitForEarlierWrites(), { signal: controller.signal });
+    const showRepetition = (/** @type {string} */ text) => {
+      if (this.#message.textContent?.startsWith("Earlier change."))
+        this.showMessage(`Earlier change. ${text}`, "warning");
+    };
+    addEventListener("writerepeated", (event) => showRepetition(/** @type {CustomEvent} */ (event).detail), {
+      signal: controller.signal,
+    });
     this.waitForEarlierWrites();
   }
 
@@ -155,9 +177,10 @@ export class Form {
 
   /** @param {Event} closeRequest */
   #protectInput(closeRequest) {
-    if (!this.#hasInput || this.#fieldset.disabled) return;
+    if (!this.#hasInput) return;
     closeRequest.preventDefault();
-    this.showMessage("Discard what you typed? Close discards it.", "warning");
+    // A form that waits for the node keeps its message.
+    if (!this.#fieldset.disabled) this.showMessage("Discard what you typed? Close discards it.", "warning");
   }
 }
 

@@ -1,10 +1,11 @@
-// Who changed an item, what a device changed, and which devices show a change.
+// Who changed an item, and what a device changed.
 
 import { getJson } from "./api.js";
 import { loadBoardNames } from "./directory.js";
-import { createButton, createElement, createParagraph, createRow } from "./dom.js";
-import { formatCount, formatField, formatTime, formatTitle, isolateText } from "./format.js";
+import { createButton, createParagraph, createRow } from "./dom.js";
+import { formatField, formatTime, formatTitle, isolateText } from "./format.js";
 import { createLoadingElement, Form } from "./forms.js";
+import { openHolders } from "./holders.js";
 import { getDeviceName, getStatus } from "./status.js";
 
 /** @import {Item, Operation} from "./api.js" */
@@ -86,9 +87,7 @@ function createChangeRow(change, subject, getBoardName) {
     change.is_loss_undetermined ? "It is not known whether a value lost to a concurrent edit." : "",
     describeOtherOperations(change, getBoardName),
   ];
-  // Only the holders of the board that has the item afterwards show it.
-  const lastOperation = subject === null ? undefined : change.ops.at(-1);
-  const showHolders = () => openHolders(change.transaction, lastOperation?.to ?? lastOperation?.board, getBoardName);
+  const showHolders = () => openHolders(change, subject);
   const buttons = getStatus()?.is_archive ? [createButton("Who has it?", showHolders)] : [];
   return createRow(`${getDeviceName(change)}, ${formatTime(change.changed_at_s)}`, details, ...buttons);
 }
@@ -106,28 +105,4 @@ function describeOperation({ op, board, item, fields, counters, counter, delta =
   if (item === subject) return action;
   if (item === "") return `board ${getBoardName(board)}: ${action}`;
   return `${isolateText(item)}${op === "move" ? "" : ` on ${getBoardName(board)}`}: ${action}`;
-}
-
-/** @param {string} transaction @param {string | undefined} board @param {BoardNamer} getBoardName */
-function openHolders(transaction, board, getBoardName) {
-  /** @param {string} title @param {string[]} names */
-  const createSection = (title, names) =>
-    createElement(
-      "section",
-      {},
-      createElement("h3", {}, `${title}: ${formatCount(names.length, "device")}`),
-      createParagraph(names.map(isolateText).join(", ")),
-    );
-  const holders = createLoadingElement(async () => {
-    /** @type {{shown: string[], unconfirmed: string[]}} */
-    const { shown, unconfirmed } = await getJson(`v1/transactions/${transaction}/holders`, { board });
-    return [
-      createSection("Not confirmed", unconfirmed),
-      createSection("Known to show it", shown),
-      createParagraph(
-        `These are the devices that have reported storing ${board ? getBoardName(board) : "one of its boards"}.`,
-      ),
-    ];
-  });
-  new Form(`Who has edit ${transaction}?`, [holders]);
 }

@@ -21,7 +21,7 @@ const MAX_OFFERED_FIELD_COUNT = 8;
 export function openCreateForm(board, kind, onCreated) {
   const title = createNameField("Title");
   const count = createIntegerField("Count", 0, 0);
-  const editors = new FieldEditors(board, ["title"]);
+  const editors = new FieldEditors(board, kind === "task" ? [] : ["count"], ["title"]);
   const offeredFields = createLoadingElement(async () => {
     const fields = (await listFields(board, kind)).filter(({ name, is_counter }) => !is_counter && name !== "title");
     for (const field of fields.slice(0, MAX_OFFERED_FIELD_COUNT))
@@ -44,15 +44,14 @@ export function openCreateForm(board, kind, onCreated) {
  * @param {string} board @param {Item} item
  */
 export function openEditForm(board, item) {
-  const editors = new FieldEditors(board);
+  const editors = new FieldEditors(board, Object.keys(item.counters));
   const titleField = getTitleField(item);
   if (titleField in item.fields) editors.addEditor(titleField, item.fields[titleField]);
   editors.showStoredFields(item.fields);
   const lastChange = createLoadingElement(async () => [describeLastChange(await loadItem(board, item.id))]);
-  const deleteButton = createButton("Delete item", () => {
-    editForm.close();
-    openDeleteForm(board, item);
-  });
+  const deleteButton = createButton("Delete item", () =>
+    editForm.hideBehind(openDeleteForm(board, item, () => editForm.close())),
+  );
   const copyButton = createButton("Save as a new item", () => editForm.runAction(saveCopy), { hidden: true });
   const historyButton = createButton("History", () => openItemHistory(board, item));
   const counts = createCountEditors(item);
@@ -69,16 +68,17 @@ export function openEditForm(board, item) {
     if (!current) return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
     const hasMoved = current.board !== board;
     [board, item] = [current.board, current];
-    editors.showStoredFields(item.fields);
+    const collisions = editors.showStoredFields(item.fields);
     const missingNames = current.missing_fields.map(isolateText).join(", ");
     const sentences = [
       hasMoved && `The task has moved to ${(await loadBoardNames([board]))(board)}. Save again to edit it there.`,
       missingNames && `This task is pending. These fields cannot be edited until they arrive: ${missingNames}.`,
     ];
-    return (
+    const advice =
       sentences.filter(Boolean).join(" ") ||
-      "The item changed while you were editing. Check its values, then save again."
-    );
+      "The item changed while you were editing. Check its values, then save again.";
+    // The editors' own notes can be scrolled out of view, and the message cannot.
+    return [...collisions, advice].join(" ");
   };
   const controls = [
     editors.element,
@@ -125,13 +125,14 @@ function createCountEditors(item) {
   return { element: createElement("div", { className: "fields", hidden: true }, ...children), collectCounts };
 }
 
-/** @param {string} board @param {Item} item */
-function openDeleteForm(board, item) {
+/** @param {string} board @param {Item} item @param {() => void} onDeleted */
+function openDeleteForm(board, item, onDeleted) {
   const warning = createParagraph("The item is deleted on every device.");
   const target = { board, item: item.id };
-  openWriteForm(`Delete ${formatTitle(item)}`, [warning], "Delete", (form) =>
-    form.commit(`deletion of ${formatTitle(item)}`, [{ op: "delete", ...target }], [item.tags.version]),
-  );
+  return openWriteForm(`Delete ${formatTitle(item)}`, [warning], "Delete", async (form) => {
+    await form.commit(`deletion of ${formatTitle(item)}`, [{ op: "delete", ...target }], [item.tags.version]);
+    onDeleted();
+  });
 }
 
 /** @param {string} board @param {string} id @returns {Promise<ItemDetail>} */

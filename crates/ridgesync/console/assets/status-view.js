@@ -35,12 +35,10 @@ export async function renderStatus(status) {
       createFigure("Others' edits here that no archive has", status.undelivered_count),
     ]),
     createSection("Freshness", [
-      createFigure(
-        "The boards have all that an archive had",
-        status.is_archive ? "now" : formatAge(status.current_as_of_s, "unknown"),
-      ),
+      createFigure("The boards have all that an archive had", describeFreshness(status)),
       ...createWarning(status.needs_snapshots && "The boards wait for new copies from a peer."),
     ]),
+    ...describeMissing(status),
     createSection("Connections", [
       ...status.peer_failures.map(createFailureRow),
       ...status.sessions.map(createSessionRow),
@@ -94,6 +92,8 @@ export async function renderStatus(status) {
 function describeDelivery(status) {
   if (status.is_revoked) return { className: "failure", textContent: "Revoked: edits stay on this device" };
   if (status.disk.is_full) return { className: "failure", textContent: "Disk full" };
+  if (status.missing_count)
+    return { className: "failure", textContent: `${formatCount(status.missing_count, "edit")} missing here` };
   const localCounts = [
     status.unshared_board_count > 0 && formatCount(status.unshared_board_count, "board"),
     status.unforwarded_count > 0 && formatCount(status.unforwarded_count, "edit"),
@@ -108,6 +108,22 @@ function describeDelivery(status) {
       textContent: `Holds ${formatCount(status.undelivered_count, "edit")} for an archive`,
     };
   return { className: "success", textContent: status.unarchived_count ? "All edits on a peer" : "No edits waiting" };
+}
+
+/** @param {Status} status */
+function describeFreshness(status) {
+  if (!status.is_archive) return formatAge(status.current_as_of_s, "unknown");
+  return status.missing_count ? "unknown" : formatAge(status.archive_disconnected_since_s, "now");
+}
+
+/** @param {Status} status */
+function describeMissing({ missing, missing_count: missingCount }) {
+  const rows = missing.map(({ first, last }) =>
+    createRow(`${first === last ? `Edit ${first}` : `Edits ${first} to ${last}`} by ${getAuthorName(first)}`, [
+      "Other devices know of this. Sync with them to get it back.",
+    ]),
+  );
+  return missingCount ? [createSection(`Missing: ${formatCount(missingCount, "edit")}`, rows)] : [];
 }
 
 /** @param {Status} status */

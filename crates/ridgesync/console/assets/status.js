@@ -28,6 +28,9 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {string | null} listen_error
  * @property {number} active_board_count
  * @property {number | null} current_as_of_s
+ * @property {number | null} archive_disconnected_since_s
+ * @property {number} missing_count
+ * @property {{first: string, last: string}[]} missing
  * @property {string[]} joining_boards
  * @property {boolean} needs_snapshots
  * @property {number} held_back_count

@@ -1,11 +1,12 @@
 // Meetings that the user starts: the form, the progress and the result.
 
-import { getJson, hasErrorCode, requestJson } from "./api.js";
+import { getJson, hasErrorCode, requestJson, sleep } from "./api.js";
 import { createField, createSelect } from "./controls.js";
 import { createButton, createElement, formatError } from "./dom.js";
 import { formatAge, formatCount, formatTraffic, isolateText } from "./format.js";
 import { Form } from "./forms.js";
 import { showNotice } from "./notices.js";
+import { loadStatus } from "./status.js";
 
 /** @import {Session} from "./status.js" */
 /** @typedef {{address: string, relay: boolean, names?: boolean}} SyncRequest */
@@ -25,6 +26,8 @@ import { showNotice } from "./notices.js";
 
 const ADDRESS_KEY = "ridgesync-peer-address";
 const PROGRESS_INTERVAL_MS = 500;
+/** The pauses before further meetings with a peer that lacks a joined board. A gateway requests it from an archive meanwhile. */
+const JOIN_RETRY_DELAYS_MS = [1000, 2000, 4000, 8000, 16_000, 32_000];
 /** The node's description of a peer's TLS alert, from `describe_error` in net/tls.rs. */
 const REVOCATION_ERROR = "this device is revoked";
 /** @type {SyncResult} */
@@ -85,6 +88,23 @@ export async function runSync(request) {
   }
   dispatchEvent(new Event("formsubmitted"));
   return result;
+}
+
+/**
+ * Meets the peer at `address` until `boards` have arrived, a meeting fails, or the user starts another.
+ * @param {string} address @param {string[]} boards
+ */
+export async function downloadBoards(address, boards) {
+  let meeting = runSync({ address, relay: false });
+  for (const delayMs of JOIN_RETRY_DELAYS_MS) {
+    const controller = runningSync;
+    const { isComplete, severity } = await meeting;
+    if (!isComplete || severity === "success") return;
+    await sleep(delayMs);
+    const status = await loadStatus().catch(() => null);
+    if (runningSync !== controller || !boards.some((board) => status?.joining_boards.includes(board))) return;
+    meeting = runSync({ address, relay: false });
+  }
 }
 
 /** Returns the function that stops the updates. @param {string} address @param {AbortController} controller */

@@ -12,11 +12,15 @@ import { addNotice, clearNotices } from "./notices.js";
 const KEY_PREFIX = "ridgesync-write-";
 /** Setting this key of local storage tells the other tabs of a write whose response was lost. */
 const LOST_WRITE_KEY = "ridgesync-lost-write";
+/** Setting this key tells the other tabs the description of a write that is saved. */
+const SAVED_WRITE_KEY = "ridgesync-saved-write";
 
 /** @type {Map<string, UnresolvedWrite>} By `request_id`. */
 const unresolvedWrites = new Map();
 /** @type {Set<string>} The `request_id` of each write whose outcome this page has found or is finding. */
 const trackedRequestIds = new Set();
+/** @type {Map<string, HTMLElement>} The notice of each write that was not saved, by its description. */
+const unsavedNotices = new Map();
 
 /** The writes of all tabs that may or may not have been saved. This page resolves those of other pages too. */
 export function listUnresolvedWrites() {
@@ -43,20 +47,48 @@ export async function sendWrite(write, onResponseLost, buildRetry = (error) => P
     } catch (error) {
       if (!isOutcomeUnknown(error)) return sendOrResolve(await buildRetry(error));
       onResponseLost();
-      localStorage.setItem(LOST_WRITE_KEY, JSON.stringify({ requestId, description }));
-      localStorage.removeItem(LOST_WRITE_KEY);
+      notifyOtherTabs(LOST_WRITE_KEY, JSON.stringify({ requestId, description }));
       return await resolveRequest(requestId, description);
     }
   };
   const { outcome, id } = await trackWrite(requestId, description, () => sendOrResolve(write));
   if (outcome === "cancelled") throw new Error("The node did not respond, and this was not saved. Submit it again.");
+  notifyOtherTabs(SAVED_WRITE_KEY, description);
+  unsavedNotices.delete(description);
   return String(id);
+}
+
+/** @param {string} key @param {string} value */
+function notifyOtherTabs(key, value) {
+  localStorage.setItem(key, value);
+  localStorage.removeItem(key);
+}
+
+/** Replaces "Not saved" once another tab has repeated that write, since it invites a second repetition. @param {string} description */
+async function showRepeatedWrite(description) {
+  await Promise.allSettled([...unresolvedWrites.values()].map(({ outcome }) => outcome));
+  if (!unsavedNotices.has(description)) return;
+  const text = describeOutcome(description, { outcome: "committed" });
+  showOutcome(description, { outcome: "committed" });
+  // A form that waits for the same outcomes shows them first.
+  await sleep(0);
+  dispatchEvent(new CustomEvent("writerepeated", { detail: text }));
+}
+
+/** @param {string} description @param {Outcome} outcome */
+function showOutcome(description, outcome) {
+  const isSaved = outcome.outcome !== "cancelled";
+  unsavedNotices.get(description)?.remove();
+  unsavedNotices.delete(description);
+  const notice = addNotice("write", describeOutcome(description, outcome), isSaved ? "success" : "failure");
+  if (!isSaved) unsavedNotices.set(description, notice);
 }
 
 /** Resolves the writes that an earlier page left open, and from now on those whose response another tab loses. */
 export function resumeUnresolvedWrites() {
   listUnresolvedWrites();
   addEventListener("storage", ({ key, newValue }) => {
+    if (key === SAVED_WRITE_KEY && newValue) showRepeatedWrite(newValue);
     if (key !== LOST_WRITE_KEY || !newValue) return;
     const { requestId, description } = JSON.parse(newValue);
     adoptWrite(requestId, description);
@@ -95,7 +127,7 @@ async function resolveRequest(requestId, description) {
     const outcome = await requestJson("POST", "v1/requests/resolve", { request_id: requestId }).catch(() => null);
     if (!outcome) continue;
     notice.remove();
-    addNotice("write", describeOutcome(description, outcome), outcome.outcome === "cancelled" ? "failure" : "success");
+    showOutcome(description, outcome);
     return outcome;
   }
 }

@@ -56,7 +56,7 @@ test("a board sorts, filters and counts its tasks", async (context) => {
   const { page, assertClean } = await openConsole(context, device);
   await page.getByRole("heading", { name: "Tasks (120)" }).waitFor();
   await tapButton(page, "Sort and filter");
-  const choices = { "Filter by": "status", "With the value": "open", "Sort by": "priority", Order: "Highest first" };
+  const choices = { "Filter by": "status", "With the value": "open", "Sort by": "priority", Order: "9 to 1, Z to A" };
   for (const [name, label] of Object.entries(choices))
     await page.getByLabel(name, { exact: true }).selectOption({ label });
   await checkLayout(page, "filter");
@@ -126,7 +126,7 @@ test("search ignores generated ids, and the list keeps line breaks, large number
   const { page, assertClean } = await openBoard(context, device, "Division A");
   assert.equal(await page.getByText("10 pumps").innerText(), "note: Hose 2\n10 pumps");
   await tapButton(page, "Sort and filter");
-  await page.getByLabel("Order").selectOption({ label: "Highest first" });
+  await page.getByLabel("Order").selectOption({ label: "9 to 1, Z to A" });
   await submitForm(page);
   await page.locator("#task-list .row").first().getByText("sector 41").waitFor();
   await page.getByLabel("Find an item").fill("Mop up sector 41");

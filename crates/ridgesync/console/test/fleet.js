@@ -9,7 +9,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 const BINARY = process.env.RIDGESYNC_BINARY ?? "ridgesync";
-/** The device with this name is enrolled as an archive. */
+/** A device whose name starts with this is enrolled as an archive. */
 const ARCHIVE_NAME = "hq";
 /** A loopback address for this process alone. On 127.0.0.1, another process can take the ports of a stopped node. */
 const HOST = `127.${128 + (process.pid >> 16)}.${(process.pid >> 8) & 255}.${process.pid & 255}`;
@@ -26,10 +26,10 @@ export class Device {
     this.token = readFileSync(join(dataDirectory, "api-token"), "utf8").trim();
   }
 
-  /** Starts the node, on the same ports as before if it ran earlier. */
-  async start() {
+  /** Starts the node, on the same ports as before if it ran earlier. @param {string[]} extraOptions */
+  async start(...extraOptions) {
     const options = ["--data-dir", this.dataDirectory, "--listen", this.listen, "--api", this.api, "--no-discovery"];
-    const child = spawn(BINARY, ["node", ...options], { stdio: ["ignore", "pipe", "ignore"] });
+    const child = spawn(BINARY, ["node", ...options, ...extraOptions], { stdio: ["ignore", "pipe", "ignore"] });
     this.#process = child;
     for await (const line of createInterface(child.stdout)) return Object.assign(this, JSON.parse(line));
     throw new Error(`the node in ${this.dataDirectory} exited before it was ready`);
@@ -108,7 +108,7 @@ export async function startDevices(context, ...names) {
         join(directory, name),
         "--name",
         name,
-        ...(name === ARCHIVE_NAME ? ["--archive"] : []),
+        ...(name.startsWith(ARCHIVE_NAME) ? ["--archive"] : []),
       ],
       {
         stdio: "pipe",

@@ -26,6 +26,7 @@ pub(super) fn build_router() -> Router {
         "format.js",
         "forms.js",
         "history.js",
+        "holders.js",
         "item-forms.js",
         "item-list.js",
         "links.js",
