@@ -1,4 +1,4 @@
-"""Expected: a tablet that is stale beyond retention catches up in short windows, since each keeps what arrived (R4,
+"""Expected: a tablet that is behind a compaction catches up in short windows, since each keeps what arrived (R4,
 G13, B2).
 0.4.0: the entries that bring its snapshots to one cut count as held back, and are dropped whenever they exceed 4,500.
 """
@@ -43,6 +43,8 @@ upload_edits(1)
 # In the control the tablet's history has not expired, so it downloads the same edits without snapshots.
 for day_count in (9,) if IS_CONTROL else (1, 9):
     set_clocks_and_wait(fleet, day_count * DAY_S)
+if not IS_CONTROL:
+    archive.send_request("POST", "/v1/compact")
 sync_in_window(tablet, archive, WINDOW_BYTES)
 assert IS_CONTROL or tablet.get_status()["needs_snapshots"], "the first window must bring only a part of the snapshots"
 

@@ -19,6 +19,9 @@ use crate::{BoardId, BoardSet, Cut, DotSet, Entry, ProtocolPath, Stamp};
 /// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
 
+/// Snapshots take a further round trip, in which an uplink carries about this many bytes.
+const ROUND_TRIP_BYTES: u64 = 16 << 10;
+
 /// The cuts and the boards of a response.
 #[derive(Clone)]
 pub struct Plan<'a> {
@@ -159,7 +162,8 @@ impl<'a> Plan<'a> {
         let boards = self.scope.iter().filter_map(|board| state.boards.get(&board));
         let is_one_transfer =
             may_transfer && entry_bytes <= self.inputs.get_tuning().max_transfer_length as u64;
-        !is_one_transfer && boards.map(|slots| slots.count_bytes()).sum::<u64>() < entry_bytes
+        !is_one_transfer
+            && boards.map(|slots| slots.count_bytes()).sum::<u64>() + ROUND_TRIP_BYTES < entry_bytes
     }
 
     /// The cut that the response can reach from `base`, if the requester has the slices of `known`.
