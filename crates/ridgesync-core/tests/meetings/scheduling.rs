@@ -442,3 +442,13 @@ fn a_crew_of_five_downloads_once_on_a_fast_metered_link_at_any_round_trip() {
         "{short_bytes} B at 40 ms, {long_bytes} B at 110 ms, and {single_bytes} B for one tablet"
     );
 }
+
+#[test]
+fn the_part_of_an_upload_that_follows_the_requests_travels_once() {
+    for entry_count in [20, 35, 50, 100] {
+        let mut network = create_network(&["*", "A", "A"]);
+        fill_board(&mut network.fleet, TABLET, 'A', entry_count);
+        connect_by_satellite(&mut network, [TABLET, ARCHIVE]);
+        assert_eq!(network.complete_meetings()[0].get_dialer_progress().entries_sent, entry_count as u64);
+    }
+}

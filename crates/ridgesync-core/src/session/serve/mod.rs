@@ -51,7 +51,7 @@ pub(super) struct Serve {
     cut_uploads: CutUploads,
     /// The bytes that each stream has written in this session.
     written_lengths: BTreeMap<Stream, usize>,
-    /// The entries of an upload that continues after the inventory. The peer's next request on `CUSTODY` names them too.
+    /// The entries of an upload that continues after the inventory. The peer's first requests name them too.
     trailing_upload_dots: DotSet,
     /// The boards of the open request on `SNAPSHOTS`.
     joining_boards: BoardSet,
@@ -301,9 +301,12 @@ impl Serve {
     /// The entries that the plan of `stream` leaves to other responses.
     fn collect_excluded_dots(&self, stream: Stream) -> DotSet {
         match stream {
-            CUSTODY => self.trailing_upload_dots.clone(),
+            CUSTODY if !self.scheduler.has_completed(CUSTODY) => self.trailing_upload_dots.clone(),
             _ if stream.is_urgent() || self.replies[&stream].is_planned() => DotSet::new(),
-            _ => self.replies.values().fold(DotSet::new(), |all, reply| all.union(&reply.dots)),
+            _ => self
+                .replies
+                .values()
+                .fold(self.trailing_upload_dots.clone(), |all, reply| all.union(&reply.dots)),
         }
     }
 
@@ -342,10 +345,8 @@ impl Serve {
     }
 
     fn remove_reply(&mut self, stream: Stream) -> Option<Reply> {
-        match stream {
-            SNAPSHOTS => self.joining_boards = BoardSet::default(),
-            CUSTODY => self.trailing_upload_dots = DotSet::new(),
-            _ => {}
+        if stream == SNAPSHOTS {
+            self.joining_boards = BoardSet::default();
         }
         self.replies.remove(&stream)
     }
