@@ -76,8 +76,15 @@ impl<'a> SlotData<'a> {
     ) -> impl Iterator<Item = Minimum<'b>> {
         let get_rank = |slot: &SlotData<'_>| slot.location().map(|key| key.rank());
         // Any later arrival reaches this minimum, so equal stamps need no tie-break by board.
-        let location = (get_rank(self).filter(|own| Some(*own) < get_rank(other)))
-            .map(|(stamp, _)| (Target::Location, stamp.successor()));
+        let location = (get_rank(self).filter(|own| Some(*own) < get_rank(other))).map(|(stamp, _)| {
+            // A restoration ends a minimum by a tombstone with its stamp.
+            let name = format_name(MINIMUM_PREFIX, source);
+            let ended = self.content.fields.iter().find(|field| field.name == name);
+            (
+                Target::Location,
+                ended.map_or(Stamp::ZERO, |field| field.stamp.follow_at(0)).max(stamp.successor()),
+            )
+        });
         // A repair has brought the fields of a task with a birth up to date.
         let fields = other
             .list_client_fields()

@@ -239,7 +239,9 @@ fn restore_values(
     let substitutes = list_substitutes(log.iter());
     for register in slot.content.registers(board) {
         let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
-        if Target::parse(register.name).is_some()
+        // This copy has the winning key, so the later move that a minimum version waits for counts as empty.
+        let is_awaited = |target| target != Target::Location || extent == LogExtent::Partial;
+        if Target::parse(register.name).is_some_and(is_awaited)
             || register.name == MERGED_FIELD
             || (is_reserved && register.value.is_some())
             || length >= MAX_CARRIED_LENGTH

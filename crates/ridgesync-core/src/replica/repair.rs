@@ -71,7 +71,9 @@ impl<S: Store> Replica<S> {
         if self.downloads.delays_steps(now) {
             return Ok(false);
         }
-        if self.state.is_archive || !self.writes_repairs() || !self.downloads.may_undo_step(now) {
+        // A repair would copy the keys and values of written-off entries, so such a step waits for the rebase.
+        let may_undo_step = self.downloads.may_undo_step(now) || self.state.shows_written_off();
+        if self.state.is_archive || !self.writes_repairs() || !may_undo_step {
             let has_worked = self.extend_visible_cut()?;
             if !has_worked {
                 self.downloads.record_catch_up();
@@ -112,7 +114,10 @@ impl<S: Store> Replica<S> {
     /// Repairs some of the slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         self.repair_inconsistent_tasks()?;
-        if !self.writes_repairs() || self.downloads.is_open(Download::Other, now) {
+        if !self.writes_repairs()
+            || self.state.shows_written_off()
+            || self.downloads.is_open(Download::Other, now)
+        {
             return Ok(false);
         }
         self.schedule_repairs(now)?;

@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 
 use super::{Frontier, Replica};
-use crate::state::create_placeholder;
+use crate::state::{MAX_REISSUE_HEAD_COUNT, create_placeholder};
 use crate::store::{Store, StoreError};
 use crate::{DotRange, DotSet, Entry};
 
@@ -43,7 +43,17 @@ impl<S: Store> Replica<S> {
         entries.extend(dots.iter().map(create_placeholder));
         self.remove_entries(&dots)?;
         self.store_entries(entries)?;
-        self.state.apply_write_offs(&dots, &reissued);
+        let reissues = self.state.apply_write_offs(&dots, &reissued);
+        if reissues.count_ranges() > MAX_REISSUE_HEAD_COUNT
+            && self.writes_repairs()
+            && !self.state.active.is_empty()
+        {
+            let stamp = self.state.counters.clock.issue_successor();
+            let head = DotSet::from_prefixes([self.append_entry(stamp, None, &[])?]);
+            self.state.update_board_heads(|_| head.clone());
+        } else if !reissues.is_empty() {
+            self.state.update_board_heads(|heads| heads.union(&reissues));
+        }
         self.finish_removal().map(|()| true)
     }
 

@@ -64,7 +64,7 @@ pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece, StagingOptions};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value};
 pub use self::transfer::StateTransfer;
-pub(crate) use self::write_offs::create_placeholder;
+pub(crate) use self::write_offs::{MAX_REISSUE_HEAD_COUNT, create_placeholder};
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;

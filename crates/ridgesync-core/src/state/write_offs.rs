@@ -9,6 +9,10 @@ use super::{Origin, State};
 use crate::serialization::compute_hash;
 use crate::{Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
 
+/// After showing more reissues than this at once, a device commits an empty entry that follows them all. That entry is the
+/// head of its boards in their place.
+pub(crate) const MAX_REISSUE_HEAD_COUNT: usize = 8;
+
 /// The entry that stands for the written-off `dot`. Its stamp is below its predecessor's, so steps do not send it.
 pub(crate) fn create_placeholder(dot: Dot) -> Entry {
     Entry::new(dot, Stamp::default(), Some(&[]), [])
@@ -38,10 +42,12 @@ impl ReissuedDots {
         dots.iter().map(|dot| self.get_dot(dot)).collect()
     }
 
-    /// The written-off `entry` under its new dot, unless it is trimmed or empty. Some slices alone would show part of a
+    /// The written-off `entry` under its new dot, unless it is trimmed, or is empty and stands for no heads. Some slices alone would show part of a
     /// transaction.
     pub fn reissue_entry(&self, entry: EntryRef<'_>) -> Option<Entry> {
-        entry.slices().next().filter(|_| entry.is_whole())?;
+        let has_effect =
+            entry.slices().next().is_some() || entry.dependencies().count() > MAX_REISSUE_HEAD_COUNT;
+        (entry.is_whole() && has_effect).then_some(())?;
         let dependencies = DotSet::from_prefixes(entry.dependencies().chain([entry.dot]));
         let header: Vec<Dot> = entry.list_tags().chain(dependencies.last_dots()).collect();
         Some(Entry::new(self.get_dot(entry.dot), entry.stamp, Some(&header), entry.slices()))
@@ -142,7 +148,8 @@ impl State {
     }
 
     /// Accounts for the new write-offs `dots`. The log held `reissued` of them whole, and now holds their reissues.
-    pub fn apply_write_offs(&mut self, dots: &DotSet, reissued: &DotSet) {
+    /// Returns the reissues that have become visible. The heads of every active board must follow them.
+    pub fn apply_write_offs(&mut self, dots: &DotSet, reissued: &DotSet) -> DotSet {
         self.applied_write_offs = self.applied_write_offs.union(dots);
         let mut shown = dots.intersection(&self.visible);
         let reissued_dots = self.compute_reissued_dots();
@@ -152,17 +159,12 @@ impl State {
             !self.visible.contains(reissue) && !self.applied_write_offs.contains(reissue)
         };
         let replaced: DotSet = reissued.intersection(&shown).iter().filter(is_replaced).collect();
+        let reissues = reissued_dots.map_dots(&replaced);
         if !replaced.is_empty() {
-            let reissues = reissued_dots.map_dots(&replaced);
             self.add_reissues_to_retained(&replaced, &reissued_dots);
             self.visible = self.visible.extend(&reissues);
             // Heads can follow an entry only through a written-off one, whose dependencies now are the reissue's.
             self.dependencies = self.dependencies.union(&reissues);
-            for board in self.active.clone().iter() {
-                let heads = self.board_heads.entry(board).or_default();
-                *heads = heads.union(&reissues);
-                self.volatile.unsaved_boards.insert(board);
-            }
             shown = shown.difference(&replaced);
         }
         self.mark_written_off(&shown.union(&dots.intersection(self.get_detached_dots())));
@@ -170,6 +172,16 @@ impl State {
         self.archive_visible_entries();
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);
         self.reindex_copies();
+        reissues
+    }
+
+    /// Replaces the heads of each active board by the result of `update`.
+    pub fn update_board_heads(&mut self, update: impl Fn(&DotSet) -> DotSet) {
+        for board in self.active.clone().iter() {
+            let heads = self.board_heads.entry(board).or_default();
+            *heads = update(heads);
+            self.volatile.unsaved_boards.insert(board);
+        }
     }
 
     /// Drops the staged and retained snapshots that [`State::accepts_origin`] or [`State::accepts_piece`] no longer accepts.
