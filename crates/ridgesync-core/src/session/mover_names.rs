@@ -1,7 +1,8 @@
-//! Fetches the names of the devices that may have made a lost move (journal/bugs/answers.md#lost-move-has-no-title).
+//! Fetches the names of the devices that may have made a lost move (journal/decisions/recorded-facts.md).
 //!
-//! A slot does not record the author of a move. So a device keeps the latest unnamed authors of moves on its boards, and asks
-//! for their names once one of those boards has a lost move. A peer that lacks a name asks its own peers for it.
+//! A slot does not record the author of a move. So a device keeps the unnamed authors of the moves that it receives, and asks
+//! for their names once it has a lost move, on its boards or in the entries that it relays. A peer that lacks a name asks its own
+//! peers for it.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,8 +17,14 @@ use crate::state::State;
 use crate::view::ViewId;
 use crate::{Delivery, DeviceId, Entry};
 
-/// The most devices in each list of [`UnnamedDevices`].
+/// The most movers on the active boards, and the most devices that peers have asked for, in [`UnnamedDevices`].
 const MAX_DEVICE_COUNT: usize = 128;
+
+/// The most movers on other boards.
+const MAX_RELAYED_MOVER_COUNT: usize = 4_096;
+
+/// The most devices in one request.
+const MAX_REQUEST_LENGTH: usize = 2 * MAX_DEVICE_COUNT + MAX_RELAYED_MOVER_COUNT;
 
 /// The longest name, in bytes.
 const MAX_NAME_LENGTH: usize = 256;
@@ -39,6 +46,10 @@ struct UnnamedDevices {
     movers: Vec<DeviceId>,
     /// Those that peers have asked for.
     requested: Vec<DeviceId>,
+    /// The authors of moves on other boards than the active ones.
+    relayed_movers: Vec<DeviceId>,
+    /// Whether a repair with a lost move has arrived on such a board since an archive last answered.
+    has_relayed_mark: bool,
 }
 
 #[derive(Default)]
@@ -63,21 +74,27 @@ impl MoverNames {
     /// Records the authors of the moves in the deliveries from `first_index` on.
     pub fn observe_deliveries(&mut self, first_index: usize, inputs: &Inputs<'_>, channel: &mut Channel) {
         let Some(names) = self.names.as_ref().filter(|_| !inputs.state.is_archive) else { return };
-        let mut movers = Vec::new();
+        let mut found = UnnamedDevices::default();
         for delivery in &channel.deliveries[first_index..] {
             if let Delivery::Entries(entries) | Delivery::NeededEntries(entries) = delivery {
-                let moves = entries.iter().filter(|entry| has_move(entry, inputs.state));
-                movers.extend(moves.map(|entry| entry.dot.writer.device()));
+                entries.iter().for_each(|entry| found.observe_entry(entry, inputs.state));
             }
         }
-        movers.retain(|&device| names.get_name(device).is_none());
-        if !movers.is_empty() {
-            self.update_devices(inputs, channel, |devices| append_devices(&mut devices.movers, movers));
+        for list in [&mut found.movers, &mut found.relayed_movers] {
+            let mut listed = BTreeSet::new();
+            list.retain(|&device| listed.insert(device) && names.get_name(device).is_none());
+        }
+        if found != UnnamedDevices::default() {
+            self.update_devices(inputs, channel, |devices| {
+                append_devices(&mut devices.movers, found.movers);
+                append_devices(&mut devices.relayed_movers, found.relayed_movers);
+                devices.has_relayed_mark |= found.has_relayed_mark;
+            });
         }
     }
 
     pub fn receive_request(&mut self, mut devices: Vec<DeviceId>) {
-        devices.truncate(2 * MAX_DEVICE_COUNT);
+        devices.truncate(MAX_REQUEST_LENGTH);
         self.peer_request = Some(devices);
     }
 
@@ -100,7 +117,10 @@ impl MoverNames {
             }
         }
         if inputs.config.is_peer_archive {
-            self.update_devices(inputs, channel, |devices| devices.requested.clear());
+            self.update_devices(inputs, channel, |devices| {
+                devices.requested.clear();
+                devices.has_relayed_mark &= !inputs.is_relaying();
+            });
         }
     }
 
@@ -129,7 +149,11 @@ impl MoverNames {
         }
         (self.checked_view, self.next_check_ms) =
             (Some(ViewId::new(inputs.view)), now_ms + CHECK_INTERVAL_MS);
-        let UnnamedDevices { mut movers, mut requested } = self.load_devices(inputs);
+        let UnnamedDevices { mut movers, mut requested, relayed_movers, has_relayed_mark } =
+            self.load_devices(inputs);
+        if has_relayed_mark && inputs.is_relaying() {
+            requested.splice(..0, relayed_movers);
+        }
         movers.retain(|device| !self.asked.contains(device) && self.get_name(*device).is_none());
         if !movers.is_empty() && has_lost_move(inputs.state) {
             requested.append(&mut movers);
@@ -166,8 +190,15 @@ impl MoverNames {
         update(&mut devices);
         // A named mover stays, since a kill can lose its name.
         devices.requested.retain(|&device| self.get_name(device).is_none());
-        for list in [&mut devices.movers, &mut devices.requested] {
-            list.drain(..list.len().saturating_sub(MAX_DEVICE_COUNT));
+        devices
+            .relayed_movers
+            .retain(|&device| self.asked.contains(&device) || self.get_name(device).is_none());
+        for (list, max_count) in [
+            (&mut devices.movers, MAX_DEVICE_COUNT),
+            (&mut devices.requested, MAX_DEVICE_COUNT),
+            (&mut devices.relayed_movers, MAX_RELAYED_MOVER_COUNT),
+        ] {
+            list.drain(..list.len().saturating_sub(max_count));
         }
         if devices != previous {
             channel.deliveries.push(CacheKey::UnnamedDevices.store_value(&devices));
@@ -181,15 +212,21 @@ fn append_devices(list: &mut Vec<DeviceId>, added: Vec<DeviceId>) {
     list.extend(added.into_iter().filter(|&device| listed.insert(device)));
 }
 
-/// Whether `entry` moves a task to or from an active board. A move in the transaction of its create arrives as that create.
-fn has_move(entry: &Entry, state: &State) -> bool {
-    entry.as_ref().slices().filter(|(board, _)| state.active.contains(*board)).any(|(board, slice)| {
-        parse_slice(slice).any(|operation| match operation.effect {
-            Effect::MoveIn { .. } | Effect::MoveOut { .. } => true,
-            Effect::Create { .. } => operation.birth.board().is_some_and(|source| source != board),
-            _ => false,
-        })
-    })
+impl UnnamedDevices {
+    /// Adds the author of `entry` if it has a move, named or not, and records its marks.
+    fn observe_entry(&mut self, entry: &Entry, state: &State) {
+        for (board, slice) in entry.as_ref().slices() {
+            let is_shown = || state.active.contains(board) && !state.hidden.contains(board);
+            for operation in parse_slice(slice) {
+                if let Effect::Repair { locations, .. } = &operation.effect {
+                    self.has_relayed_mark |= locations.iter().any(|key| key.is_superseded) && !is_shown();
+                } else if operation.is_move_to(board) || matches!(operation.effect, Effect::MoveOut { .. }) {
+                    if is_shown() { &mut self.movers } else { &mut self.relayed_movers }
+                        .push(entry.dot.writer.device());
+                }
+            }
+        }
+    }
 }
 
 fn has_lost_move(state: &State) -> bool {
