@@ -1,5 +1,5 @@
 """Expected: history names the item that a transaction changed, with its suffix (I16, O18).
-Open: once the other item has left the board, the delete of the suffixed item is listed as one of that other item.
+0.5.0: once the other item has left the board, the delete of the suffixed item is listed as one of that other item.
 """
 
 from support.api import send_query

@@ -1,5 +1,5 @@
 """Expected: history names the item that a transaction changed, with its suffix (I16, O18).
-Open: after a create from a fast clock, the edits of a task that has returned to its first board are listed
+0.5.0: after a create from a fast clock, the edits of a task that has returned to its first board are listed
 as those of the live item with its id.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a lost move names its author as soon as a relay has brought it (I26).
-Open: the relay learns only then that the name is needed, and brings it on its next round trip.
+0.5.0: the relay learns only then that the name is needed, and brings it on its next round trip.
 """
 
 from support.case import IS_CONTROL, check_condition

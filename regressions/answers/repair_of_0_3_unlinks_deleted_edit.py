@@ -1,5 +1,5 @@
 """Expected: an upgraded archive shows a task with its edit after a move has beaten a delete (I8, B5).
-Open: after a repair by 0.3.0 the edit is missing.
+0.5.0: after a repair by 0.3.0 the edit is missing.
 """
 
 from support.case import IS_CONTROL, check_condition

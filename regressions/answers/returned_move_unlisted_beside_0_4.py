@@ -1,5 +1,5 @@
 """Expected: a move that loses to a concurrent move is reported as a conflict (I8, I26).
-Open: if the losing moves took the task back to its source, and the winner's author runs 0.4.0, no device lists it.
+0.5.0: if the losing moves took the task back to its source, and 0.4.0 wrote the winning move, no device lists it.
 """
 
 from support.case import IS_CONTROL, check_condition
@@ -21,6 +21,7 @@ loser.commit_operations(build_move(first, "task", second))
 loser.commit_operations(build_move(second, "task", first))
 set_clocks(fleet, 60)
 winner.commit_operations(build_move(first, "task", third))
+upgrade_nodes(winner)
 sync_through(archive, loser, winner)
 assert all("task" in node.read_items(third) for node in fleet.nodes)
 check_condition(archive.list_conflicts(), "two moves lost, but the archive lists no conflict")

@@ -1,5 +1,5 @@
 """Expected: devices with the same transactions list the same lost moves for a winning board that they store (B5, I26).
-Open: a mark that 0.4.0 has saved on a tablet without the move's destination stays listed there after the upgrade.
+0.5.0: a mark that 0.4.0 has saved on a tablet without the move's destination stays listed there after the upgrade.
 """
 
 from support.case import IS_CONTROL, check_condition

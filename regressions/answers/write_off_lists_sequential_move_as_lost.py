@@ -1,5 +1,5 @@
 """Expected: sequential moves of one task are no conflict, also after a write-off and its reissue (I8, I26, O10).
-Open: every device lists two of three such moves as `superseded_move`, among them one that was never written off.
+0.5.0: every device lists two of three such moves as `superseded_move`, among them one that was never written off.
 """
 
 from support.api import send_query

@@ -128,7 +128,7 @@ fn coalesce_slot<'a>(
             })
         };
         change.lost_moves.finish_run(
-            &slot.parse_lost_moves(),
+            &slot.parse_lost_moves(board),
             last_arrival.filter(|_| later.clone().next().is_some()),
             is_later_move,
         );

@@ -17,7 +17,7 @@ impl<'a> SlotData<'a> {
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
         let stamp = operation.get_stamp(stamp);
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
-        let previous = (board, self.get_previous_keys(board));
+        let previous = (board, self.prepare_change(board));
         self.tallies.apply(&operation.effect);
         if let Effect::MoveIn { content } = &operation.effect {
             self.mark_merge(board, operation.incarnation, content);
@@ -65,7 +65,7 @@ impl<'a> SlotData<'a> {
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
         let SlotData { is_due, tallies, incarnation, content, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
-        let previous = (board, self.get_previous_keys(board));
+        let previous = (board, self.prepare_change(board));
         self.tallies.merge(*tallies);
         if difference.change.is_compressed {
             self.start_compression(board, &difference.change, is_base);

@@ -33,8 +33,10 @@ pub fn build_repair_with_limit<'a>(
         let group_length = if key.birth == Birth::Unknown { 1 } else { start_boards.len() };
         let mut repaired_boards = BTreeSet::new();
         for group in start_boards.chunks(group_length) {
+            // The keys lead from the board of the create through the forwarding records, which also list lost moves.
             let known_boards = key.birth.board().into_iter().chain(index.list_boards(key));
-            let scope = RepairScope::new(boards, known_boards.chain(group.iter().copied()), key);
+            let mut scope = RepairScope::new(boards, known_boards.chain(group.iter().copied()), key);
+            scope.repeats_marks = index.repeats_marks();
             let Some(winner) = scope.find_winner() else { continue };
             let operations = scope.build_operations(winner, max_uniform_length);
             // A slice has one operation per key. A slot that this skips is found again once the entry is applied.

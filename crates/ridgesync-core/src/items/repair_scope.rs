@@ -25,6 +25,8 @@ pub(super) struct RepairScope<'a> {
     slots: Vec<(BoardId, SlotData<'a>)>,
     /// The index in `slots` of each board, ascending by board.
     indices: SmallVec<[(BoardId, usize); 8]>,
+    /// Whether a repair carries all marks that the slots have under its winner.
+    pub repeats_marks: bool,
 }
 
 impl<'a> RepairScope<'a> {
@@ -40,7 +42,8 @@ impl<'a> RepairScope<'a> {
         key: ItemKey<'a>,
         known_slots: impl Iterator<Item = (BoardId, &'a Slot)> + Clone,
     ) -> Self {
-        let mut scope = Self { key, slots: Vec::with_capacity(4), indices: SmallVec::new() };
+        let mut scope =
+            Self { key, slots: Vec::with_capacity(4), indices: SmallVec::new(), repeats_marks: false };
         let mut unvisited: SmallVec<[BoardId; 8]> = start_boards.collect();
         while let Some(board) = unvisited.pop() {
             let known = || known_slots.clone().find(|(other, _)| *other == board).map(|(_, slot)| slot);
@@ -50,14 +53,15 @@ impl<'a> RepairScope<'a> {
                 scope.indices.insert(position, (board, scope.slots.len()));
                 let (_, data) = scope.slots.push_mut((board, SlotData::default()));
                 slot.parse_into(data);
-                unvisited.extend(list_linked_boards(board, data).chain(list_lost_boards(board, data)));
+                data.resolve_move_state(board);
+                unvisited.extend(list_linked_boards(board, data).chain(list_lost_boards(data)));
             }
         }
         scope
     }
 
     /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of; or
-    /// may hide a copy that other holders show.
+    /// may hide a copy that other holders show, or list a lost move that those do not.
     pub fn is_inconsistent(&self) -> bool {
         if self.slots.iter().any(|(board, slot)| slot.may_hide_arrival(*board))
             || self.slots.iter().any(|(_, slot)| slot.has_move_after_final_delete())
@@ -65,6 +69,9 @@ impl<'a> RepairScope<'a> {
             return true;
         }
         let Some(winner) = self.find_winner() else { return false };
+        if self.list_unconfirmed_marks(winner).next().is_some() {
+            return true;
+        }
         let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
         located.any(|(board, slot)| {
             let is_ahead = |register: Register<'_>| {
@@ -145,12 +152,12 @@ impl<'a> RepairScope<'a> {
     /// delete that this device lacks, and no key would lead to it afterwards.
     fn select_targets(&self, winner: Location) -> (BTreeSet<BoardId>, SmallVec<[Location; 2]>) {
         // The boards of an earlier repair list the conflict too.
-        let has_new_verdict = self.has_new_verdict(winner);
+        let has_new_verdict = self.repeats_marks || self.has_new_verdict(winner);
         let needs_slice = |(board, slot): &&(BoardId, SlotData<'_>)| {
             slot.is_due
                 || slot.is_located(*board)
                 || !slot.content.fields.is_empty()
-                || (has_new_verdict && slot.location().is_some_and(|key| key.rank() == winner.rank()))
+                || (has_new_verdict && slot.has_winner(winner))
         };
         let mut unvisited: Vec<BoardId> =
             self.slots.iter().filter(needs_slice).map(|(board, _)| *board).chain(winner.board).collect();
@@ -159,7 +166,10 @@ impl<'a> RepairScope<'a> {
         while let Some(board) = unvisited.pop() {
             let (true, Some(slot)) = (targets.insert(board), self.get_slot(board)) else { continue };
             unvisited.extend(list_linked_boards(board, slot));
-            unvisited.extend(list_lost_boards(board, slot).filter(|_| winner.board != Some(board)));
+            // The moves that have lost to this copy lose again with it.
+            let has_lost = winner.board != Some(board) && slot.is_located(board);
+            let is_repeated = self.repeats_marks && slot.has_winner(winner);
+            unvisited.extend(list_lost_boards(slot).filter(|_| has_lost || is_repeated));
             joined.merge_locations(&slot.locations);
             // A deleted task's values stay on their boards. A later move must lead back to each of them.
             if winner.board.is_none() {
@@ -230,9 +240,8 @@ pub(super) fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl It
     slot.locations.iter().filter(move |key| key.is_open_elsewhere(board)).filter_map(|key| key.board)
 }
 
-/// The boards of the moves that have lost to the arrival of `slot` on `board`, while the task is there. Without a birth, they
-/// can hold another item by now.
-fn list_lost_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
-    let is_linked = slot.birth != Birth::Unknown && slot.is_located(board);
+/// The boards of the moves that `slot` marks. Without a birth, they can hold another item by now.
+fn list_lost_boards(slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
+    let is_linked = slot.birth != Birth::Unknown;
     slot.lost_moves.list_marks().filter(move |_| is_linked).map(|(board, _)| board)
 }

@@ -193,10 +193,15 @@ impl Slot {
         self.0[0] & (MAY_HAVE_CONFLICT | HAS_SUFFIX) != 0
     }
 
-    /// See [`SlotData::lost_moves`]. It parses only a slot that may have any.
+    /// The [`SlotData::lost_moves`] of this slot on `board`. It parses only a slot that may have any.
     #[inline]
-    pub(super) fn parse_lost_moves(&self) -> LostMoves {
-        if self.may_have_conflict() { self.parse().lost_moves } else { LostMoves::default() }
+    pub(super) fn parse_lost_moves(&self, board: BoardId) -> LostMoves {
+        if !self.may_have_conflict() {
+            return LostMoves::default();
+        }
+        let mut data = self.parse();
+        data.resolve_move_state(board);
+        data.lost_moves
     }
 
     /// Whether it has values of a deleted task, which a later move can bring back. It parses no forwarding record.
@@ -306,7 +311,7 @@ impl<'a> SlotData<'a> {
         write_varint(buffer, self.incarnation.to_bits());
         write_stamp(buffer, created, Stamp::ZERO);
         write_list(buffer, &self.content.fields, created);
-        self.write_locations(buffer);
+        self.write_locations(board, buffer);
         write_list(buffer, &self.counters, created);
         if has_extension {
             self.content.write_addresses(address, buffer);

@@ -26,6 +26,8 @@ pub struct TaskIndex {
     boards: BoardMap,
     /// Whether `entries` lacks the slots of `boards`.
     needs_build: bool,
+    /// See [`TaskIndex::repeats_marks`].
+    repeats_marks: bool,
     entries: HashTable<IndexEntry>,
     board_ids: Vec<BoardId>,
     board_indices: HashMap<BoardId, u32>,
@@ -86,6 +88,7 @@ impl TaskIndex {
     /// Takes `boards` as the current state. Returns the inconsistencies of the changed tasks.
     pub fn update(&mut self, boards: &BoardMap) -> Inconsistencies {
         let earlier = std::mem::replace(&mut self.boards, boards.clone());
+        self.repeats_marks = self.stores_every_board && earlier.is_empty() && !self.needs_build;
         if std::mem::take(&mut self.needs_build) {
             self.insert_changed_slots(&BoardMap::new(), &earlier, |_| ());
         }
@@ -124,7 +127,7 @@ impl TaskIndex {
             let has_open_slot = || {
                 state.due_items().next().is_some()
                     || state.pending_tasks().next().is_some()
-                    || state.slots().any(Slot::has_deleted_values)
+                    || state.slots().any(|slot| slot.may_have_conflict() || slot.has_deleted_values())
             };
             if self.stores_every_board && earlier.is_empty() && !has_open_slot() {
                 continue;
@@ -154,7 +157,11 @@ impl TaskIndex {
         let (hash, board, slot) = changes[0];
         let (key, indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
         let is_open = slot.is_due() || (self.stores_every_board && slot.is_pending());
-        if indexed_boards.is_empty() || (!is_open && indexed_boards[..] == [board] && changes.len() == 1) {
+        let is_alone =
+            indexed_boards.is_empty() || (!is_open && indexed_boards[..] == [board] && changes.len() == 1);
+        let may_have_marks =
+            key.birth.board().is_some() && changes.iter().any(|(.., slot)| slot.may_have_conflict());
+        if is_alone && !may_have_marks {
             return;
         }
         let is_supply = matches!(key.birth, Birth::Supply { .. });
@@ -175,13 +182,19 @@ impl TaskIndex {
                         .extend(boards[&board].get_slot_by_key(key).map(|slot| (board, slot.clone())));
                 }
             }
-        } else if scope.is_inconsistent() {
+        } else if scope.is_inconsistent() || (self.repeats_marks && scope.may_have_unlogged_marks()) {
             inconsistencies.slots.push((board, slot.clone()));
         }
         if inconsistencies.slots.len() == slot_count && !self.stores_every_board {
             let copies = UnjoinedCopies::new(scope.slots());
             inconsistencies.operations.extend(copies.build_operations());
         }
+    }
+
+    /// Whether the last update was the first of an upgraded archive. Release 0.4 saved marks that no repair has under that winner,
+    /// so a repair gives them to the other devices.
+    pub(super) fn repeats_marks(&self) -> bool {
+        self.repeats_marks
     }
 
     /// The boards that may have a slot of the task `key`, besides those that its location keys lead to.

@@ -494,3 +494,69 @@ fn a_mark_ends_the_report_of_a_later_lost_move_to_its_board() {
     assert!(network.try_converge_through_archive());
     assert_eq!(list_lost_destinations(&network, 3), list_lost_destinations(&network, 0));
 }
+
+/// An archive and three tablets store `boards`, and the task `t` is on X.
+fn create_movers(boards: &[BoardId]) -> Network {
+    let mut network = Network::new(&[boards; 4]);
+    network.make_archive(0);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.deliver_until_converged();
+    network
+}
+
+#[test]
+fn an_archive_alone_reports_a_move_back_to_the_source_that_precedes_the_winner() {
+    let mut network = create_movers(&[X, Y, Z]);
+    for (device, board, to) in [(1, X, Y), (1, Y, X), (2, X, Z)] {
+        network.commit(device, &[move_task(board, "t", to)]);
+        network.deliver(0, network.log.len() - 1);
+    }
+    network.repair(0);
+    assert_eq!(list_lost_destinations(&network, 0), [X]);
+}
+
+#[test]
+fn a_mark_is_retracted_when_a_departure_names_its_move() {
+    const W: BoardId = BoardId(4);
+    let mut network = create_movers(&[X, Y, Z, W]);
+    for (device, board, to) in [(1, X, Y), (1, Y, W), (2, X, Z)] {
+        network.commit(device, &[move_task(board, "t", to)]);
+    }
+    [1, 3].into_iter().for_each(|index| network.deliver(0, index));
+    assert_eq!(list_lost_destinations(&network, 0), [Y]);
+    [X, Y, W].iter().for_each(|board| _ = network.devices[3].boards.remove(board));
+    assert!(network.try_converge_through_archive());
+    (0..4).for_each(|device| assert_eq!(list_lost_destinations(&network, device), [W]));
+}
+
+#[test]
+fn a_move_that_arrives_after_its_departure_has_not_lost() {
+    let mut network = create_movers(&[X, Y, Z]);
+    network.commit(1, &[move_task(X, "t", Y)]);
+    network.commit(1, &[move_task(Y, "t", Z)]);
+    let state = replay_entries([2, 1].map(|index| &network.log[index]), Y);
+    assert!(state.slots().all(|slot| !slot.parse().needs_verdict(Y)));
+}
+
+#[test]
+fn a_mark_stays_when_an_edit_reaches_the_losing_board() {
+    let mut network = create_movers(&[X, Y, Z]);
+    network.commit(1, &[move_task(X, "t", Y)]);
+    network.commit(2, &[move_task(X, "t", Z)]);
+    (1..3).for_each(|index| network.deliver(0, index));
+    network.commit(1, &[set_field(Y, "t", "a", Some(1))]);
+    network.deliver_until_converged();
+    (0..4).for_each(|device| assert_eq!(list_lost_destinations(&network, device), [Y]));
+}
+
+#[test]
+fn a_transfer_ends_the_move_that_a_receiver_with_a_concurrent_edit_shows() {
+    let mut network = create_movers(&[X, Y, Z]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver_all();
+    network.commit(1, &[set_field(Y, "t", "a", Some(1))]);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.deliver_coalesced(1, 0, 0, 1);
+    network.repair(1);
+    assert_eq!(list_lost_destinations(&network, 1), []);
+}

@@ -147,9 +147,8 @@ impl SlotModel {
             keys.into_iter().for_each(|key| data.push_stored_key(key));
             (data.id, data.birth, data.incarnation) = (key.id, key.birth, incarnation);
             (data.content.created, data.is_compressed) = (slot.created, slot.is_compressed);
-            match has_move_state {
-                true => data.read_move_state(&mut Reader::new(&move_state))?,
-                false => data.imply_move_state(board_id),
+            if has_move_state {
+                data.read_move_state(&mut Reader::new(&move_state))?;
             }
             self.fields
                 .list_registers(base.as_ref(), &state.values)

@@ -1,4 +1,5 @@
-//! A slot stores its location keys and its verdicts as one list. The rest of [`LostMoves`] is its *move state*.
+//! A slot stores its location keys and its verdicts as one list. The rest of [`LostMoves`] is its *move state*. It is
+//! omitted if the mark of a move to the slot's own board implies it, and in the slots of releases before 0.6.
 
 use smallvec::SmallVec;
 
@@ -16,14 +17,14 @@ const IS_MARKED: u8 = 2;
 const HAS_UNDECIDED_MOVES: u8 = 4;
 
 impl SlotData<'_> {
-    /// Appends the location map and `lost_moves`.
+    /// Appends the location map and `lost_moves` of this slot on `board`.
     #[inline]
-    pub(in crate::items) fn write_locations(&self, output: &mut Vec<u8>) {
+    pub(in crate::items) fn write_locations(&self, board: BoardId, output: &mut Vec<u8>) {
         let base = self.content.created;
         if self.lost_moves.is_empty() {
             return write_list(output, &self.locations, base);
         }
-        if self.lost_moves.own_move.is_some() || self.lost_moves.undecided_through != Stamp::ZERO {
+        if !self.has_implied_move_state(board) {
             write_varint(output, HAS_MOVE_STATE);
             self.write_move_state(output);
         }
@@ -36,13 +37,15 @@ impl SlotData<'_> {
         self.locations.clear();
         self.lost_moves = LostMoves::default();
         let mut count = reader.read_varint()?;
-        if count == HAS_MOVE_STATE {
+        let has_move_state = count == HAS_MOVE_STATE;
+        if has_move_state {
             self.read_move_state(reader)?;
             count = reader.read_varint()?;
         }
         for _ in 0..count {
             self.push_stored_key(Location::read(self.content.created, reader)?);
         }
+        self.lost_moves.is_implied &= !has_move_state;
         Ok(())
     }
 
@@ -64,29 +67,35 @@ impl SlotData<'_> {
         keys
     }
 
-    /// Adds an element of [`SlotData::list_stored_keys`].
+    /// Adds an element of [`SlotData::list_stored_keys`]. A verdict makes the move state implied.
     #[inline]
     pub(crate) fn push_stored_key(&mut self, key: Location) {
         if !key.has_verdict() {
             return self.locations.push(key);
         }
         Verdict::from_key(&key).into_iter().for_each(|verdict| self.lost_moves.merge_verdict(verdict));
+        self.lost_moves.is_implied = true;
         if !key.is_settled {
             self.locations.push(Location::new(key.board, key.stamp));
         }
     }
 
-    /// Whether the move state of this slot on `board` is what [`SlotData::imply_move_state`] gives.
+    /// Whether the move state of this slot on `board` needs no encoding.
     #[inline]
     pub(crate) fn has_implied_move_state(&self, board: BoardId) -> bool {
         self.lost_moves.undecided_through == Stamp::ZERO
-            && self.lost_moves.own_move == self.find_marked_move(board)
+            && self.get_own_move(board) == self.find_marked_move(board)
     }
 
-    /// Derives the move state from the mark of a move to `board`, which holds this slot.
+    /// Sets an implied move state of this slot on `board`. Call it before the slot changes or gives a verdict.
     #[inline]
-    pub(crate) fn imply_move_state(&mut self, board: BoardId) {
-        self.lost_moves.own_move = self.find_marked_move(board);
+    pub(in crate::items) fn resolve_move_state(&mut self, board: BoardId) {
+        (self.lost_moves.own_move, self.lost_moves.is_implied) = (self.get_own_move(board), false);
+    }
+
+    #[inline]
+    pub(super) fn get_own_move(&self, board: BoardId) -> Option<LostMove> {
+        if self.lost_moves.is_implied { self.find_marked_move(board) } else { self.lost_moves.own_move }
     }
 
     /// Appends the move state.
@@ -111,6 +120,7 @@ impl SlotData<'_> {
     #[cold]
     pub(crate) fn read_move_state(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
         let (flags, base) = (reader.read_byte()?, self.content.created);
+        self.lost_moves.is_implied = false;
         if flags & HAS_UNDECIDED_MOVES != 0 {
             self.lost_moves.undecided_through = read_stamp(reader, base)?;
         }

@@ -61,7 +61,8 @@ impl LostMoves {
 impl SlotData<'_> {
     /// Call it before a change of this slot on `board`.
     #[inline]
-    pub(in crate::items) fn get_previous_keys(&self, board: BoardId) -> PreviousKeys {
+    pub(in crate::items) fn prepare_change(&mut self, board: BoardId) -> PreviousKeys {
+        self.resolve_move_state(board);
         let last_arrival =
             find_arrival(&self.locations, board).max(self.lost_moves.own_move.map(|lost| lost.stamp));
         PreviousKeys {
@@ -117,14 +118,14 @@ impl SlotData<'_> {
         is_base: bool,
     ) -> bool {
         let Some(winner) = difference.change.location() else { return false };
-        let (state, sent) = (&mut self.lost_moves, &difference.change.lost_moves);
-        state.leave_undecided(sent.undecided_through);
+        let (state, sent) = (&mut self.lost_moves, difference.change.get_own_move(board));
+        state.leave_undecided(difference.change.lost_moves.undecided_through);
         state.own_move = previous.winning_move.map(LostMove::new).or(state.own_move);
-        let [own_stamp, sent_stamp] = [state.own_move, sent.own_move].map(|lost| Some(lost?.stamp));
+        let [own_stamp, sent_stamp] = [state.own_move, sent].map(|lost| Some(lost?.stamp));
         if is_base {
-            state.own_move = sent.own_move;
+            state.own_move = sent;
         } else if own_stamp == sent_stamp {
-            state.own_move = state.own_move.max(sent.own_move);
+            state.own_move = state.own_move.max(sent);
         } else {
             // A difference does not name the moves that it ends, since that would cost bytes for every departure. An archive
             // has the slices, and decides.
@@ -132,11 +133,8 @@ impl SlotData<'_> {
                 state.end_own_move(winner.stamp, false);
             }
             let arrival = find_arrival(&difference.change.locations, board).max(sent_stamp);
-            state.leave_undecided(
-                arrival
-                    .filter(|stamp| Some(*stamp) != self.locations.iter().map(|key| key.stamp).max())
-                    .unwrap_or_default(),
-            );
+            let latest = self.locations.iter().map(|key| key.stamp).max();
+            state.leave_undecided(arrival.filter(|_| arrival < latest).unwrap_or_default());
         }
         let has_left = is_base || difference.may_end_earlier_move;
         self.merge_verdicts((board, previous), &difference.change.list_stored_keys(), has_left)

@@ -27,6 +27,8 @@ pub struct LostMoves {
     own_move: Option<LostMove>,
     /// The slot gives no verdict on moves up to this stamp, because it cannot match them with their departures.
     undecided_through: Stamp,
+    /// Whether `own_move` is unset, and follows from the verdicts. A parser does not know the slot's board.
+    is_implied: bool,
 }
 
 /// A repair's statement on the move to `board` with `stamp`.
@@ -84,7 +86,8 @@ impl LostMoves {
     #[inline]
     fn find_outdated_mark(&self, board: BoardId) -> Option<Stamp> {
         let mark = self.find_verdict(board).filter(|verdict| !verdict.is_retracted)?;
-        (mark.stamp > self.undecided_through && self.own_move.is_none()).then_some(mark.stamp)
+        (mark.stamp > self.undecided_through && self.own_move.is_none() && !self.is_implied)
+            .then_some(mark.stamp)
     }
 }
 
