@@ -168,7 +168,7 @@ impl Slot {
         let mut bytes = vec![self.0[0] & !HAS_SUFFIX];
         if has_suffix {
             bytes[0] |= HAS_SUFFIX;
-            id.extend_from_slice(self.key().birth.format_suffix().as_bytes());
+            id.extend_from_slice(self.format_suffix().as_bytes());
         }
         write_prefixed(&mut bytes, &id);
         bytes.extend_from_slice(reader.remaining);

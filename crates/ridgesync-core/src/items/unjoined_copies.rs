@@ -37,7 +37,11 @@ impl<'s, 'a> UnjoinedCopies<'s, 'a> {
 
     /// For each copy that needs one, its board and the encoded operation that adds minimum versions.
     pub fn build_operations(&self) -> impl Iterator<Item = (BoardId, Vec<u8>)> {
-        let copies = self.slots.iter().enumerate().filter(|(_, (board, slot))| slot.is_located(*board));
+        let copies = self
+            .slots
+            .iter()
+            .enumerate()
+            .filter(|(_, (board, slot))| slot.is_located(*board) && slot.counters.is_empty());
         copies.filter_map(move |(index, (board, slot))| {
             let others = self.slots.iter().enumerate().filter(|&(other_index, _)| other_index != index);
             let related = others.filter(|&(other_index, _)| !self.are_unrelated(index, other_index));

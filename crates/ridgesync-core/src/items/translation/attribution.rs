@@ -45,6 +45,8 @@ pub(super) struct BoardEvent {
     pub key: Location,
     entry: EntryId,
     kind: EventKind,
+    /// That of a supply.
+    incarnation: Stamp,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -85,7 +87,9 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
                 history.has_shared_slot |= is_marker;
             }
             let event = classify_operation(entry.0, *board, operation);
-            events.extend(event.map(|(key, kind)| (*board, BoardEvent { item, key, entry, kind })));
+            events.extend(event.map(|(key, kind)| {
+                (*board, BoardEvent { item, key, entry, kind, incarnation: operation.incarnation })
+            }));
         }
         // An item leaves a board before the same transaction brings another.
         events.sort_by_key(|(_, event)| event.brings_values());
@@ -125,7 +129,9 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         content: Option<&Content<'a>>,
     ) -> ItemId {
         let is_on_task = marker_name.is_some() || content.is_some() || operation.effect.is_delete();
-        let has_kind = |event: &&BoardEvent| !is_on_task || event.item.0 != Birth::Unknown;
+        let has_kind = |event: &&BoardEvent| {
+            event.item.0 != Birth::Unknown || (!is_on_task && event.incarnation == operation.incarnation)
+        };
         let arrivals = self.list_events(board).filter(has_kind).filter(|event| event.brings_values());
         // An operation of this release also names the arrival that its author saw.
         let is_named = |event: &&BoardEvent| match (marker_name, operation.facts) {

@@ -8,6 +8,7 @@
 //! A supply never leaves its board, so its id and its incarnation identify it. It keeps [`Birth::Unknown`].
 
 mod attribution;
+mod former_births;
 mod namesakes;
 mod origins;
 mod provisional;

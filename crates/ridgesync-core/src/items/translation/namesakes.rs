@@ -112,13 +112,12 @@ impl<'a> Namesakes<'a, '_, '_> {
             );
         }
         for logged @ (source, departure) in sources {
-            let (task, is_succession) = (identify_task(logged), has_succession(operations, *source));
+            let task = identify_task(logged);
             let mut halves = [departure, arrival].map(|operation| self.assign_item(operation, task));
-            if is_succession || !is_departure(&logged) || !self.accepts_content(task, content, &[]) {
+            if marker_name.is_some() || !is_departure(&logged) || !self.accepts_content(task, content, &[]) {
                 let stamp = arrival.get_stamp(self.attribution.past.head.0);
                 let mut own = self.collect_own_content(task, content, stamp);
-                let marker =
-                    marker_name.filter(|_| is_succession).map(|name| create_marker(name, own.created));
+                let marker = marker_name.map(|name| create_marker(name, own.created));
                 own.merge_fields(board, marker.into_iter());
                 let mut listed = Content::default();
                 if content.has_addresses() {
@@ -228,8 +227,9 @@ impl<'a> Namesakes<'a, '_, '_> {
         let (task, _) = self.attribution.list_tasks().find(|((_, origin), history)| {
             repair.birth.is_separated_from(*origin) && history.has_create(content.created)
         })?;
-        let marker = create_marker(self.get_marker_name(repair.birth)?, content.created);
-        Some((*board, build_marker_repair(task, marker, SmallVec::new(), repair)))
+        // Its stamp decides which of two tasks on the board has a suffix, as that of the key did.
+        let marker = create_marker(self.get_marker_name(repair.birth)?, locations[0].stamp);
+        Some((*board, build_marker_repair((task, content.created), marker, SmallVec::new(), repair)))
     }
 
     /// The operation that records whose values the dropped `repair` has left on `board`. `winner` has its winning key.
@@ -254,7 +254,7 @@ impl<'a> Namesakes<'a, '_, '_> {
         Some((
             *board,
             build_marker_repair(
-                task,
+                (task, marker.stamp),
                 marker,
                 smallvec![history.find_arrival(&self.attribution.past)?],
                 repair,
@@ -333,7 +333,10 @@ impl<'a> Namesakes<'a, '_, '_> {
 
     fn assign_item(&self, operation: &SliceOperation<'a>, item @ (birth, _): ItemId) -> SliceOperation<'a> {
         if birth == Birth::Unknown {
-            return operation.clone();
+            return SliceOperation {
+                incarnation: operation.incarnation,
+                ..operation.clone().assign_birth(birth)
+            };
         }
         let mut translated = operation.clone().assign_birth(birth);
         if self.attribution.get_history(item).is_none_or(|history| history.has_shared_slot) {
@@ -347,14 +350,14 @@ fn create_marker(name: &[u8], stamp: Stamp) -> StampedField<'_> {
     StampedField::new(name, stamp, ValueRef::Null)
 }
 
-/// The repair of `task` with `marker` and `locations`, at the time of `operation`.
+/// The repair of a task, which has the create stamp `created`, with `marker` and `locations`, at the time of `operation`.
 fn build_marker_repair<'a>(
-    (birth, _): ItemId,
+    ((birth, _), created): (ItemId, Stamp),
     marker: StampedField<'a>,
     locations: SmallVec<[Location; 2]>,
     operation: &SliceOperation<'a>,
 ) -> SliceOperation<'a> {
-    let content = Content { created: marker.stamp, fields: smallvec![marker], ..Content::default() };
+    let content = Content { created, fields: smallvec![marker], ..Content::default() };
     SliceOperation { effect: Effect::Repair { content, locations }, ..operation.clone().assign_birth(birth) }
 }
 

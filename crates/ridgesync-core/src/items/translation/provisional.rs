@@ -250,6 +250,7 @@ impl SlotData<'_> {
     fn is_provisional(&self, board: BoardId) -> bool {
         let is_supply = (!self.counters.is_empty() || self.tallies.supply_balance < 0)
             && self.tallies.task_balance == 0
+            && self.content.absent.is_empty()
             && self.locations.iter().all(|key| key.board.is_none_or(|other| other == board));
         self.birth.is_untranslated() && !self.id.is_empty() && !is_supply
     }
