@@ -1,15 +1,18 @@
 # Journal
 
-Figures and names are those of each entry's time. The [manual](../README.md#documentation) describes the present.
+Figures and names are those of each entry's time.
+The [manual](../README.md#documentation) describes the present.
 `journal/generate_index.py` writes this page.
 
 ## Decisions
 
-One entry per design decision: the problem, the options with their numbers, and what failed. **Superseded** marks a design that the code no longer has.
+One entry per design decision: the problem, the options with their numbers, and what failed.
+**Superseded** marks a design that the code no longer has.
 
 | entry | decision |
 |---|---|
 | [aged-boards](decisions/aged-boards.md) | Returning tasks, heads and gateways after 120 days of history. |
+| [ambiguous-input](decisions/ambiguous-input.md) | An import refuses a file with two readings, and the API an integer that it cannot store exactly. |
 | [api-connections](decisions/api-connections.md) | Half-closed clients, JSON memory and exact numbers. |
 | [archive-capacity](decisions/archive-capacity.md) | One transfer for a crew, and the order of work, for 2,000 catch-ups at once. |
 | [archive-planning](decisions/archive-planning.md) | Recent history in memory, for 500 catch-ups at once. |
@@ -33,6 +36,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [coverage-and-steps](decisions/coverage-and-steps.md) | Record what is covered instead of gaps, so that a step resumes from any peer. |
 | [crew-download](decisions/crew-download.md) | A crew's leader, on a link chosen by round trip. **Superseded** by session-streams and link-class. |
 | [delivery-check](decisions/delivery-check.md) | Which transactions must be delivered. Extended by round-trip-check. |
+| [device-indexes](decisions/device-indexes.md) | Device indexes after a rollback |
 | [device-reports](decisions/device-reports.md) | What an archive knows about each device. The arrival rows **superseded** by headquarters-timings. |
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
 | [disk-faults](decisions/disk-faults.md) | Failed reads, failed syncs and quotas. |
@@ -67,9 +71,11 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [release-0.3](decisions/release-0.3.md) | Release 0.3 against 0.2 |
 | [release-0.4](decisions/release-0.4.md) | Release 0.4 against 0.3 |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. |
+| [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
+| [second-copies](decisions/second-copies.md) | Second copies come first |
 | [session-streams](decisions/session-streams.md) | Prioritized streams, and the components of a session. |
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
@@ -77,6 +83,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
 | [state-transfer-codec](decisions/state-transfer-codec.md) | The codec of state transfers, and its floor. |
 | [state-transfer](decisions/state-transfer.md) | One staged transfer for catch-ups and joins. |
+| [store-format-6](decisions/store-format-6.md) | Store format 6 and protocol 6 |
 | [store](decisions/store.md) | SQLite, the layout of the log, damage and a full disk. The causes of errors **superseded** by disk-faults. |
 | [tablet-cpu](decisions/tablet-cpu.md) | A tablet's CPU time in a catch-up, and the time beyond the link. |
 | [tablet-memory](decisions/tablet-memory.md) | Where a tablet's memory goes. |
@@ -92,7 +99,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 ## Bugs
 
-Each file begins with the common cause of its area. Each section is one bug: who found it, how it showed, its cause, its fix and its test.
+Each file begins with the common cause of its area.
+Each section is one bug: who found it, how it showed, its cause, its fix and its test.
 Ids such as K1 are those of the review of 0.4.0.
 
 | area | bugs |
