@@ -459,6 +459,7 @@ impl Components {
             || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
         let downloads = OpenDownloads {
             has_data: self.fetch.is_awaiting_data(),
+            has_urgent: self.fetch.is_awaiting_urgent(),
             has_started: peer.is_uploading || self.fetch.list_started_streams().next().is_some(),
             upload_entry_count: takes_uploads
                 .then(|| self.fetch.count_awaited_entries(inputs, channel))

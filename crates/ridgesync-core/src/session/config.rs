@@ -108,7 +108,7 @@ pub struct OutputQueue {
 /// What waits for a session's direction of the link. A simulation checks the scheduling with it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct OutputQueues {
-    /// All responses.
+    /// The urgent responses, and those with undelivered entries.
     pub responses: OutputQueue,
     /// The changes of the view that a live session has not considered for a push, unless the peer is catching up.
     pub changes: OutputQueue,

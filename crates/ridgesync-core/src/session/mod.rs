@@ -292,7 +292,7 @@ impl Session {
             (announce.describe_queue(view), serve.describe_queue(UNARCHIVED..=UNARCHIVED));
         changes.is_waiting &= self.config.is_live && !serve.describe_queue(ACTIVE..=ACTIVE).is_waiting;
         carried_entries.is_waiting &= self.config.is_peer_archive;
-        OutputQueues { responses: serve.describe_queue(..), changes, carried_entries }
+        OutputQueues { responses: serve.describe_queue(..=UNARCHIVED), changes, carried_entries }
     }
 
     /// Whether a response that the peer's boards need is open.

@@ -62,7 +62,8 @@ pub(super) struct Serve {
 pub(super) struct OpenDownloads {
     /// Whether any has entries or snapshots.
     pub has_data: bool,
-    /// Whether any of those have arrived.
+    pub has_urgent: bool,
+    /// Whether any entries or snapshots have arrived.
     pub has_started: bool,
     /// If one brings the peer's entries, which the response on the peer's boards should follow, how many remain.
     pub upload_entry_count: Option<u64>,
@@ -258,6 +259,7 @@ impl Serve {
         if reply.is_planned() {
             return true;
         } else if follows_unplanned
+            || (downloads.has_urgent && reply.replaces_needed_snapshots(stream, inputs))
             || downloads.upload_entry_count.is_some_and(|count| {
                 reply.lacks_upload(inputs)
                     && self.cut_uploads.poll_wait(reply.upload_wait, count, inputs, channel)

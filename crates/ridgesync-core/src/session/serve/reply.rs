@@ -222,6 +222,15 @@ impl Reply {
         matches!(&self.request, Some(Request::CatchUp(request)) if !request.from.is_subset(&inputs.state.visible))
     }
 
+    /// Whether it would replace snapshots that a relay carries of this device's stale boards. This device may need those,
+    /// since a rebase takes all boards from about one cut.
+    pub fn replaces_needed_snapshots(&self, stream: Stream, inputs: &Inputs<'_>) -> bool {
+        let Some(Request::Snapshots(request)) = &self.request else { return false };
+        !stream.is_urgent()
+            && inputs.state.needs_rebase()
+            && !request.held_boards.intersection(&inputs.state.active).is_empty()
+    }
+
     /// Lets the requests that share a transfer with it go on.
     pub fn end_upload_wait(&mut self) {
         self.membership.iter_mut().for_each(Membership::mark_uploaded);
