@@ -48,6 +48,12 @@ def read_boards(node: Node, boards: list[str] | None = None) -> Boards:
     }
 
 
+def list_titles(boards: Boards) -> set[str]:
+    shown = [fields for content in boards.values() for fields, _ in content["items"].values()]
+    pending = [task["fields"] for content in boards.values() for task in content["pending"].values()]
+    return {fields["title"] for fields in shown + pending if "title" in fields}
+
+
 def list_conflicts(node: Node) -> set[tuple[str, str, str]]:
     conflicts = node.call("GET", "/v1/conflicts")["conflicts"]
     return {(conflict["type"], conflict["item"], conflict.get("to") or "") for conflict in conflicts}
@@ -70,10 +76,15 @@ class Run:
             fleet.add_node(f"hub{index}", "--retention-s", str(10**9), is_archive=options.archives > 0)
         boards = [fleet.nodes[0].create_board() for _ in range(options.boards)]
         self.replica_sets = dict.fromkeys(fleet.nodes, boards)
+        # No tablet stores this board, so a tablet that knows an archive cannot translate its log.
+        self.commit_operations(fleet.nodes[0], [self.build_create(fleet.nodes[0].create_board())])
         # One transaction for several boards gives tasks with equal ids equal stamps.
         for start in range(0, len(boards), 3):
             pairs = [(board, index) for board in boards[start : start + 3] for index in range(options.items)]
-            creates = {(create["board"], create["item"]): create for create in (self.build_create(board) for board, _ in pairs)}
+            creates = {
+                (create["board"], create["item"]): create
+                for create in (self.build_create(board) for board, _ in pairs)
+            }
             self.commit_operations(fleet.nodes[0], list(creates.values()))
         for node in fleet.nodes[1:]:
             node.sync_directly(fleet.nodes[0])
@@ -101,8 +112,12 @@ class Run:
             return
         self.counts["transactions"] += 1
         for title, operation in zip(titles, operations, strict=True):
-            self.traces[operation["item"].split("~")[0]].append(f"{node.get_release()} {node.name} {title} {operation}")
-            board, fields, counters = self.model.get(title, (operation["board"], {}, operation.get("counters", {})))
+            self.traces[operation["item"].split("~")[0]].append(
+                f"{node.get_release()} {node.name} {title} {operation}"
+            )
+            board, fields, counters = self.model.get(
+                title, (operation["board"], {}, operation.get("counters", {}))
+            )
             if operation["op"] == "add":
                 counters = {"count": counters.get("count", 0) + operation["delta"]}
             elif operation["op"] == "delete":
@@ -124,11 +139,21 @@ class Run:
             shown = read_boards(node, boards)
             items = [(board, *item) for board in boards for item in shown[board]["items"].items()]
             operations = [self.build_create(generator.choice(boards))] if generator.random() < 0.15 else []
-            for board, item, (fields, counters) in generator.sample(items, min(len(items), generator.randint(1, 3))):
+            for board, item, (fields, counters) in generator.sample(
+                items, min(len(items), generator.randint(1, 3))
+            ):
                 target = {"board": board, "item": item, "title": fields["title"]}
                 value = f"value-{self.counts['transactions']}-{len(operations)}"
-                edit = {"op": "set", **target, "fields": {generator.choice(["status", "crew", "note"]): value}}
-                move = {"op": "move", **target, "to": generator.choice([other for other in boards if other != board])}
+                edit = {
+                    "op": "set",
+                    **target,
+                    "fields": {generator.choice(["status", "crew", "note"]): value},
+                }
+                move = {
+                    "op": "move",
+                    **target,
+                    "to": generator.choice([other for other in boards if other != board]),
+                }
                 change = {"op": "add", **target, "counter": "count", "delta": -1} if counters else move
                 choices = [[edit], [change], [edit, change], [{"op": "delete", **target}]]
                 operations += generator.choices(choices, [8, 8, 2, 1])[0]
@@ -147,7 +172,9 @@ class Run:
         for _ in range(transaction_count // BURST_LENGTH):
             self.write_burst(generator.choice(nodes))
             node = generator.choice(nodes)
-            peer = generator.choice(nodes[: max(self.options.archives, 1)] if generator.random() < 0.5 else nodes)
+            peer = generator.choice(
+                nodes[: max(self.options.archives, 1)] if generator.random() < 0.5 else nodes
+            )
             if node != peer and node.binary == peer.binary:
                 self.run_meeting(node, peer)
 
@@ -172,16 +199,26 @@ class Run:
         self.set_clock(node)
         if binary != self.options.binary:
             return
-        self.counts["max_start_ms"] = max(self.counts["max_start_ms"], int(1_000 * (time.monotonic() - start_s)))
+        self.counts["max_start_ms"] = max(
+            self.counts["max_start_ms"], int(1_000 * (time.monotonic() - start_s))
+        )
         after = read_boards(node)
         listed = list_conflicts(node)
-        self.counts.update(conflicts=len(conflicts), conflicts_added=len(listed - conflicts), conflicts_removed=len(conflicts - listed))
+        self.counts.update(
+            conflicts=len(conflicts),
+            conflicts_added=len(listed - conflicts),
+            conflicts_removed=len(conflicts - listed),
+        )
+        hidden = list_titles(before) - list_titles(after) - self.deleted_titles
+        self.counts["items_hidden_at_first_read"] += sum(self.model[title][0] in after for title in hidden)
         for board, content in before.items():
             items, upgraded = content["items"], after[board]["items"]
             changed = [key for key in items | upgraded if items.get(key) != upgraded.get(key)]
             self.counts.update(copies_compared=len(items), copies_changed_at_first_read=len(changed))
             is_exact = not (self.options.id_count or self.options.unsettled)
-            require(not (changed and is_exact), f"the upgrade of {node.name} has changed the items {changed[:4]}")
+            require(
+                not (changed and is_exact), f"the upgrade of {node.name} has changed the items {changed[:4]}"
+            )
 
     def list_wrong_titles(self) -> dict[str, list[ItemState]]:
         """For each title whose items on the first node differ from the model, those items."""
@@ -196,9 +233,16 @@ class Run:
         expected = read_boards(self.fleet.nodes[0])
         for node in self.fleet.nodes:
             for board, content in read_boards(node).items():
-                require(not content["pending"], f"{node.name} has the pending tasks {content['pending']} on {board}")
+                require(
+                    not content["pending"],
+                    f"{node.name} has the pending tasks {content['pending']} on {board}",
+                )
                 items, others = content["items"], expected[board]["items"]
-                differing = [(key, items.get(key), others.get(key)) for key in items | others if items.get(key) != others.get(key)]
+                differing = [
+                    (key, items.get(key), others.get(key))
+                    for key in items | others
+                    if items.get(key) != others.get(key)
+                ]
                 require(not differing, f"{node.name} differs from the first node on {board}: {differing[:2]}")
         wrong = self.list_wrong_titles()
         newly_wrong = {title: items for title, items in wrong.items() if title not in wrong_before}
@@ -208,9 +252,13 @@ class Run:
         for title, items in (newly_wrong if self.options.id_count else wrong).items():
             message = f"{title} is {items}, expected {None if title in self.deleted_titles else self.model.get(title)}"
             if self.options.verbose:
-                traces = [trace for trace in self.traces.values() if any(f" {title} " in line for line in trace)]
+                traces = [
+                    trace for trace in self.traces.values() if any(f" {title} " in line for line in trace)
+                ]
                 print(message, *itertools.chain(*traces), sep="\n  ")
-            require(self.options.id_count and (len(items) == 1 or (self.options.unsettled and not items)), message)
+            require(
+                self.options.id_count and (len(items) == 1 or (self.options.unsettled and not items)), message
+            )
 
     def compare_upgrade(self) -> None:
         options, nodes = self.options, self.fleet.nodes
@@ -229,9 +277,13 @@ class Run:
 
 
 def parse_options() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
     parser.add_argument("--binary", type=Path, required=True, help="the binary under test")
-    parser.add_argument("--releases", type=Path, nargs="+", required=True, help="released binaries, oldest first")
+    parser.add_argument(
+        "--releases", type=Path, nargs="+", required=True, help="released binaries, oldest first"
+    )
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--archives", type=int, default=1)
     parser.add_argument("--tablets", type=int, default=6)
@@ -239,10 +291,16 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--boards-per-tablet", type=int, default=4)
     parser.add_argument("--items", type=int, default=10, help="initial items on each board")
     parser.add_argument("--transactions", type=int, default=400, help="under each release")
-    parser.add_argument("--id-count", type=int, default=0, help="draw ids from this many; 0 makes them unique")
-    parser.add_argument("--unsettled", action="store_true", help="upgrade with unsent edits, while clients write")
+    parser.add_argument(
+        "--id-count", type=int, default=0, help="draw ids from this many; 0 makes them unique"
+    )
+    parser.add_argument(
+        "--unsettled", action="store_true", help="upgrade with unsent edits, while clients write"
+    )
     parser.add_argument("--relay", action="store_true", help="let tablets exchange relay data")
-    parser.add_argument("--verbose", action="store_true", help="print the history of each item that has become wrong")
+    parser.add_argument(
+        "--verbose", action="store_true", help="print the history of each item that has become wrong"
+    )
     return parser.parse_args()
 
 
