@@ -1,15 +1,15 @@
 #!/usr/bin/env python3
 """Lets released binaries write a fleet, upgrades it, and compares every item before and after.
 
-The fleet runs each of `--releases` in turn, and then `--binary`. Each item has a unique `title`, by which a model
-follows what the clients have asked for. The run fails if:
+The fleet runs each of `--releases` in turn, and then `--binary`. Each item has a unique `title`, by which a
+model follows what the clients have asked for. The run fails if:
 
 - a device of a settled fleet with unique ids shows another item at its first read after the upgrade;
 - two holders of a board differ at the end, or a task stays pending;
 - with unique ids, an item differs from the model at the end;
-- with `--id-count`, a task is missing or shown twice at the end, although the last release showed it as in the model.
+- with `--id-count`, an item that was as in the model is shown twice at the end, or a settled fleet loses it.
 
-Earlier releases merged items with one id, so with `--id-count` their clients can have addressed a mixture of two.
+Earlier releases merged items with one id, so with `--id-count` a client can have addressed a mixture of two.
 """
 
 import argparse
@@ -127,7 +127,7 @@ class Run:
             self.model[title] = (operation.get("to", board), fields | operation.get("fields", {}), counters)
 
     def set_clock(self, node: Node) -> None:
-        """Release 0.3.0 keeps the lead of each stamp that is ahead of its clock, so call this before each meeting too."""
+        """Call it before meetings too: release 0.3.0 keeps the lead of a stamp ahead of its clock."""
         node.advance_clock(self.clock_offset_s - node.elapsed_s)
 
     def write_burst(self, node: Node) -> None:
@@ -161,7 +161,7 @@ class Run:
                 self.commit_operations(node, operations)
 
     def run_meeting(self, node: Node, peer: Node) -> None:
-        """Without relay data, a tablet that knows an archive lacks the history of other boards, as in a large fleet."""
+        """Without relay data, a tablet lacks the history of other boards, as in a large fleet."""
         self.set_clock(node)
         self.set_clock(peer)
         is_relaying = not self.options.archives or (node.is_archive and peer.is_archive)
@@ -250,7 +250,8 @@ class Run:
         if not self.options.unsettled:
             self.counts.update(wrong_before=len(wrong_before), newly_wrong=len(newly_wrong))
         for title, items in (newly_wrong if self.options.id_count else wrong).items():
-            message = f"{title} is {items}, expected {None if title in self.deleted_titles else self.model.get(title)}"
+            modeled = None if title in self.deleted_titles else self.model.get(title)
+            message = f"{title} is {items}, expected {modeled}"
             if self.options.verbose:
                 traces = [
                     trace for trace in self.traces.values() if any(f" {title} " in line for line in trace)

@@ -1,5 +1,5 @@
 """Expected: holders with the same transactions list the same `duplicate_id` conflicts (B5, I17).
-Open: two tasks that one transaction of 0.3.0 created merge on a board. A holder that applies an edit between their
+Once: two tasks that one transaction of 0.3.0 created merge on a board. A holder that applies an edit between their
 arrivals no longer has the value that tells them apart, and lists no conflict.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a write-off leaves a task on one board (I12, O9).
-Open: a task of 0.3.0 shows twice if, after the written-off move, it has moved to the first board of a
+Once: a task of 0.3.0 shows twice if, after the written-off move, it has moved to the first board of a
 namesake.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a task of 0.3.0 without a conflict is shown (I15).
-Open: if its transaction created that id twice, and it is edited and moved, it is pending until an archive
+Once: if its transaction created that id twice, and it is edited and moved, it is pending until an archive
 is met.
 """
 

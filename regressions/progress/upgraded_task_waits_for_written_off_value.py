@@ -1,5 +1,5 @@
 """Expected: without an archive too, a field that a written-off transaction set has its earlier value (O11, G14).
-Open: only an archive writes that value for a task of 0.3.0, so the task stays pending.
+Once: only an archive writes that value for a task of 0.3.0, so the task stays pending.
 """
 
 import shutil

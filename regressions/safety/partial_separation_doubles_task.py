@@ -1,5 +1,5 @@
 """Expected: each of two tasks of 0.3.0 with one id ends on one board (I8, I15).
-Open: without an archive or a tablet that stores all their boards, one shows twice.
+Once: without an archive or a tablet that stores all their boards, one shows twice.
 """
 
 import functools

@@ -1,5 +1,5 @@
 """Expected: each of two tasks of 0.3.0 with one id ends on the board of its latest move (I8, I15).
-Open: without an archive or a tablet that stores all their boards, one stays on an earlier board.
+Once: without an archive or a tablet that stores all their boards, one stays on an earlier board.
 """
 
 import functools

@@ -1,5 +1,5 @@
 """Expected: of two concurrent moves the later wins (I8).
-0.5.0: a device of 0.4.0 lets the earlier one win if it gives a task of 0.3.0 a birth, and an upgrade does not undo that.
+0.4.0 lets the earlier one win if it gives a task of 0.3.0 a birth. The upgrade must undo that.
 """
 
 import signal

@@ -1,5 +1,5 @@
 """Expected: concurrent moves of two tasks of 0.3.0 with one id keep both (B1, I15).
-Open: without an archive, a task is missing after it has moved to its namesake's first board, while the namesake has
+Once: without an archive, a task is missing after it has moved to its namesake's first board, while the namesake has
 moved to the board that it left. Both tablets store all boards. In the control, one device is an archive.
 """
 

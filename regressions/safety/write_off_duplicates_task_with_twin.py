@@ -1,5 +1,5 @@
 """Expected: the write-off of a move that another move follows leaves the task on one board (I12, O11).
-Open: if one transaction of 0.3.0 has created the id on two boards, the task stays on its first board and on its last.
+Once: if one transaction of 0.3.0 has created the id on two boards, the task stays on its first board and on its last.
 """
 
 from support.case import IS_CONTROL, check_condition

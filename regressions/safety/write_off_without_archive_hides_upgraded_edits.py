@@ -1,5 +1,5 @@
 """Expected: without an archive, the edits that follow a written-off create or move stay (O11, G14).
-Open: if the items are of 0.3.0, no device shows those edits. In the control, the items are of the binary under test.
+Once: if the items are of 0.3.0, no device shows those edits. In the control, the items are of the binary under test.
 """
 
 import signal

@@ -167,3 +167,31 @@ fn a_task_that_release_0_3_has_moved_to_the_former_board_of_its_namesake_gets_it
     (0..4).for_each(|device| network.upgrade(device));
     assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1], [2, Z.0, 2]]));
 }
+
+#[test]
+fn a_repair_of_release_0_3_that_has_joined_two_tasks_is_dropped() {
+    let mut network = Network::new(&[[V, W, X, Y, Z]; 2]);
+    network.make_archive(0);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    network.commit(0, &[create_task(W, "t", &[("task", 1), ("a", 1)])]);
+    network.commit(0, &[create_task(X, "t", &[("task", 2), ("a", 2)])]);
+    network.deliver_all();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.deliver_all();
+    network.repair(0);
+    assert_eq!(network.devices[0].boards[&Z].count_items(), 0);
+    (0..2).for_each(|device| network.upgrade(device));
+    assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 1], [2, Z.0, 2]]));
+}
+
+#[test]
+fn tablets_that_cannot_translate_keep_two_tasks_apart_that_had_not_moved() {
+    let mut network = create_upgraded_network(&[&[create_task(W, "t", &[]), create_task(X, "t", &[])]]);
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.commit(2, &[move_task(X, "t", Y)]);
+    network.deliver_all();
+    assert!(network.devices[1].is_provisional);
+    assert_eq!(network.devices[1].boards[&Y].count_items(), 2);
+}
