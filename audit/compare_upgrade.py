@@ -137,7 +137,7 @@ class Run:
         generator, boards = self.generator, self.generator.sample(self.replica_sets[node], 3)
         for _ in range(BURST_LENGTH):
             shown = read_boards(node, boards)
-            items = [(board, *item) for board in boards for item in shown[board]["items"].items()]
+            items: list[Any] = [(board, *item) for board in boards for item in shown[board]["items"].items()]
             operations = [self.build_create(generator.choice(boards))] if generator.random() < 0.15 else []
             for board, item, (fields, counters) in generator.sample(
                 items, min(len(items), generator.randint(1, 3))

@@ -195,3 +195,20 @@ fn tablets_that_cannot_translate_keep_two_tasks_apart_that_had_not_moved() {
     assert!(network.devices[1].is_provisional);
     assert_eq!(network.devices[1].boards[&Y].count_items(), 2);
 }
+
+#[test]
+fn an_edit_of_release_0_3_stays_off_a_task_that_arrives_concurrently_and_carries_it_away() {
+    let mut network = Network::new(&[[V, W, X, Y, Z]; 2]);
+    network.make_archive(0);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    network.commit(0, &[create_task(W, "t", &[("task", 1), ("a", 1)])]);
+    network.commit(0, &[create_task(X, "t", &[("task", 2), ("a", 2)])]);
+    network.deliver_all();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.commit(1, &[set_field(Y, "t", "a", Some(7))]);
+    network.deliver_all();
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    (0..2).for_each(|device| network.upgrade(device));
+    assert_eq!(list_tasks(&mut network), json!([[1, Y.0, 7], [2, Z.0, 2]]));
+}
