@@ -144,7 +144,10 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             .or_else(|| self.select_item(arrivals.clone().filter(is_located), board))
             .or_else(|| self.select_item(arrivals.clone(), board));
         match (item, content) {
-            (Some(item), Some(content)) if !self.fits_content(item, content) => {
+            // A correction of release 0.5 left the other task's create stamp, and its stamps on equal values.
+            (Some(item), Some(content))
+                if content.get_stamp(SHARED_FIELD).is_none() && !self.fits_content(item, content) =>
+            {
                 let seen = arrivals.filter(|event| self.past.contains(event.entry));
                 self.select_by_values(seen.map(|event| event.item).chain([item]), content).unwrap_or(item)
             }
