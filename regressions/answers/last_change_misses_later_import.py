@@ -1,5 +1,6 @@
 """Expected: `last_change` is right or null, never an older transaction (A13). Without the fix: a later import has added
-a field from a board that the tablet does not store, and it names the earlier move.
+a field from a board that the tablet does not store, and it names the earlier move. The creator's clock is fast, so
+the import does not count as one of an existing item.
 """
 
 from support.api import send_query
@@ -14,7 +15,9 @@ fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 intake, north = archive.create_board("Intake"), archive.create_board("North")
 importer, crew = add_holder(fleet, "importer", archive, intake), add_holder(fleet, "crew", archive, north)
+archive.send_request("PUT", "/v1/clock", {"offset_s": 0 if IS_CONTROL else 7200})
 archive.commit_operations(build_create(intake, "t1", {"status": "open"}))
+set_clocks(fleet, 0)
 if IS_CONTROL:
     complete_meeting(importer, archive)
 archive.commit_operations(build_move(intake, "t1", north))
@@ -26,8 +29,8 @@ else:
     assert run_cli(importer, "import", "-", stdin="board,item,note\nIntake,t1,late\n").returncode == 0
 sync_through(archive, importer, crew)
 
-expected = send_query(archive, f"/v1/boards/{intake}/item/history", id="t1")["changes"][-1]
-assert expected["device_name"] == "importer", expected
+changes = send_query(archive, f"/v1/boards/{intake}/item/history", id="t1")["changes"]
+[expected] = (change for change in changes if change["device_name"] == "importer")
 holder = next(
     node for node in (crew, importer) if any(board["items"] for board in node.read_snapshot()["boards"].values())
 )

@@ -31,7 +31,12 @@ impl Clock {
 
     /// The first stamp of `wall_s` that exceeds all earlier ones. It has one element, so it only counts while they are ahead.
     pub fn issue_stamp(&mut self, wall_s: u64) -> Stamp {
-        self.latest = self.latest.to_first_element().successor().max(Stamp::ZERO.follow_at(wall_s));
+        self.latest = self
+            .latest
+            .to_first_element()
+            .max(Stamp::ABOVE_IMPORTS)
+            .successor()
+            .max(Stamp::ZERO.follow_at(wall_s));
         self.latest
     }
 }

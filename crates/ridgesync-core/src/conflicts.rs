@@ -85,16 +85,20 @@ impl<'a> ConflictRecord<'a> {
         let (Conflict::SupersededMove { item, .. }
         | Conflict::DuplicateId { item, .. }
         | Conflict::NegativeCount { item, .. }
+        | Conflict::IgnoredImport { item, .. }
         | Conflict::EditAfterClose { item, .. }) = &mut conflict;
         self.slot.with_suffix(has_suffix).id().clone_into(item);
-        conflict.compute_id(self.board)
+        // An ignored import moves with its task, and so does its acceptance.
+        let is_moving =
+            matches!(conflict, Conflict::IgnoredImport { .. }) && self.slot.key().birth.board().is_some();
+        conflict.compute_id(if is_moving { BoardId::default() } else { self.board })
     }
 
     /// The stamp of the latest write that has led to the conflict. A later write with the same outcome is a new conflict.
     fn find_stamp(&self) -> Stamp {
         let data = self.slot.parse();
         let stamp = match &self.conflict {
-            Conflict::SupersededMove { .. } => None,
+            Conflict::SupersededMove { .. } | Conflict::IgnoredImport { .. } => None,
             Conflict::NegativeCount { .. } => self.find_counter().map(|counter| counter.changed),
             Conflict::EditAfterClose { .. } if self.slot.is_located() => data.list_stamps().max(),
             // The winning key of a departed task also follows its moves between other boards.
@@ -141,7 +145,7 @@ impl<'a> ConflictRecord<'a> {
         let winner = self.slot.parse().location().filter(|_| has_left);
         let stamp = winner.map_or_else(|| self.find_stamp(), |key| key.stamp);
         [
-            (format!("{:016x} {:x}", self.identity, stamp.to_bits()), true),
+            (format!("{:016x} {}", self.identity, stamp.to_text()), true),
             (self.compute_id().to_string(), false),
         ]
     }
@@ -160,10 +164,7 @@ impl Acceptances {
         let mut acceptances = Self::default();
         let parse_key = |key: &str| {
             let (identity, stamp) = key.split_once(' ')?;
-            Some((
-                u64::from_str_radix(identity, 16).ok()?,
-                Stamp::from_bits(u64::from_str_radix(stamp, 16).ok()?),
-            ))
+            Some((u64::from_str_radix(identity, 16).ok()?, Stamp::from_text(stamp)?))
         };
         for (key, write_stamp) in boards.flat_map(BoardState::list_acceptances) {
             let (latest, stamp) = match (parse_key(key), key.parse()) {

@@ -30,7 +30,7 @@ impl Precondition {
         let Some(slot) = slots.get_slot(item.as_bytes()) else {
             return Err(OperationError::ItemNotFound { board: *board, item: item.clone() }.into());
         };
-        let (shown, missing_fields) = (slot.parse().to_item(), slots.list_missing_fields(item));
+        let (shown, missing_fields) = (slot.parse_shown().to_item(), slots.list_missing_fields(item));
         for (name, expected) in fields {
             if missing_fields.binary_search(name).is_ok() {
                 return Err(ReplicaError::PreconditionFailed(format!(

@@ -137,6 +137,22 @@ impl Stamp {
         }
     }
 
+    /// The first element in hexadecimal, and `-DISTANCE.COUNTER` for each further one.
+    pub(crate) fn to_text(self) -> String {
+        let tail = self.list_tail().map(|element| format!("-{}.{}", element.distance_s, element.counter));
+        format!("{:x}{}", self.to_bits(), String::from_iter(tail))
+    }
+
+    /// Reverses [`Stamp::to_text`].
+    pub(crate) fn from_text(text: &str) -> Option<Self> {
+        let mut parts = text.split('-');
+        let first = Self::from_bits(u64::from_str_radix(parts.next()?, 16).ok()?);
+        parts.try_fold(first, |stamp, part| {
+            let (distance_s, counter) = part.split_once('.')?;
+            stamp.append(TailElement { distance_s: distance_s.parse().ok()?, counter: counter.parse().ok()? })
+        })
+    }
+
     /// Whether it has more than one element.
     #[inline]
     pub(crate) fn has_tail(self) -> bool {
@@ -342,6 +358,7 @@ mod tests {
                 prop_assert!(next.successor().predecessor() <= next);
                 prop_assert_eq!(next.wall_s(), wall_s);
                 prop_assert_eq!(postcard::from_bytes::<(Stamp, u8)>(&serialize(&(next, 7_u8))), Ok((next, 7)));
+                prop_assert_eq!(Stamp::from_text(&next.to_text()), Some(next));
                 stamp = next;
             }
         }

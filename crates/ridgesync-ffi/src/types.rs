@@ -123,6 +123,7 @@ pub enum Conflict {
     DuplicateId { item: String, original: String },
     NegativeCount { item: String, counter: String, value: i64 },
     EditAfterClose { item: String, version: u64 },
+    IgnoredImport { item: String, fields: Fields, counters: Counters },
 }
 
 /// Whether this device stores a board.

@@ -1,6 +1,6 @@
 //! Conflicts as users review them. These types are also the HTTP API's JSON.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ridgesync_core::items::{self, ConflictId, ItemKey};
 use ridgesync_core::store::{StoreError, StoreReader};
@@ -57,7 +57,7 @@ pub struct Conflict {
 }
 
 /// The kinds of conflict.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum ConflictKind {
     /// A move lost to a concurrent move or delete. The other operations of its transaction still count.
@@ -86,6 +86,14 @@ pub enum ConflictKind {
     },
     /// An edit that the board's closer had not seen created, changed or removed the item. The edit counts.
     EditAfterClose,
+    /// An import had a row for an item that existed, but had not reached its device. The item does not have these values.
+    IgnoredImport {
+        /// The row's fields that no other transaction has written.
+        #[schema(value_type = BTreeMap<String, crate::schemas::Value>)]
+        fields: BTreeMap<String, items::Value>,
+        /// The row's counts for the counters that no other create has.
+        counters: BTreeMap<String, i64>,
+    },
 }
 
 pub(crate) fn list_conflicts(
@@ -140,12 +148,15 @@ fn describe_conflict(
             ConflictKind::NegativeCount { counter, value }
         }
         items::Conflict::EditAfterClose { .. } => ConflictKind::EditAfterClose,
+        items::Conflict::IgnoredImport { fields, counters, .. } => {
+            ConflictKind::IgnoredImport { fields, counters }
+        }
     };
     // A task that has moved on has its values on the winning board. A deleted one keeps them in its slot.
     let winner = if let ConflictKind::SupersededMove { winner, .. } = kind { winner } else { None };
     let title = winner.into_iter().chain([board]).find_map(|board| {
         let slot = view.boards().get(&board)?.get_slot_by_key(key)?;
-        find_title(&slot.parse().content.fields)
+        find_title(&slot.parse_shown().content.fields)
     });
     Conflict { id, board, item, title, kind, cause: None }
 }

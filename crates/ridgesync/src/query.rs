@@ -166,7 +166,7 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
 pub fn summarize_fields(view: &View, board: BoardId, kind: Option<ItemKind>) -> Result<Vec<FieldSummary>> {
     // By name and whether it is a counter's: the item count, and the count of each value.
     let mut usages: BTreeMap<_, (usize, HashMap<_, usize>)> = BTreeMap::new();
-    for data in view.get_board(board)?.slots().filter(|slot| is_shown_as(slot, kind)).map(Slot::parse) {
+    for data in view.get_board(board)?.slots().filter(|slot| is_shown_as(slot, kind)).map(Slot::parse_shown) {
         for (name, value) in list_fields(&data) {
             let (item_count, value_counts) = usages.entry((name, false)).or_default();
             *item_count += 1;
@@ -212,7 +212,7 @@ fn passes_filter(slot: &Slot, missing_fields: &[String], filter: &BTreeMap<Strin
     filter.iter().filter(|(name, _)| !missing_fields.contains(name)).all(|(name, expected)| {
         let expected_key =
             SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
-        let data = slot.parse();
+        let data = slot.parse_shown();
         let count = find_count(&data, name);
         let field = Some(find_field(&data, name)).filter(|value| *value != ValueRef::Null || count.is_none());
         field.into_iter().chain(count).any(|value| {
@@ -227,7 +227,7 @@ fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: 
     if search.is_empty() {
         return true;
     }
-    let data = slot.parse();
+    let data = slot.parse_shown();
     let is_id_skipped = query.skip_generated_ids
         && data.id.len() == GENERATED_ID_LENGTH
         && data.id.iter().all(u8::is_ascii_hexdigit)
@@ -246,7 +246,7 @@ fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: 
 /// The sort is stable, so equal values stay ascending by id.
 fn sort_slots(slots: &mut Vec<&Slot>, name: &str, is_descending: bool) {
     let compute_key = |slot: &Slot| {
-        let data = slot.parse();
+        let data = slot.parse_shown();
         match SortKey::new(
             find_count(&data, name).unwrap_or_else(|| find_field(&data, name)),
             Accents::Ignore,

@@ -60,6 +60,11 @@ fn describe_conflict(conflict: &Conflict, directory: &Directory) -> String {
             format!("another item on this board has the id {original:?}")
         }
         ConflictKind::EditAfterClose => "changed by an edit that the board's closer had not seen".to_owned(),
+        ConflictKind::IgnoredImport { fields, counters } => {
+            let fields = fields.iter().map(|(name, value)| format!("{name}={}", json!(value)));
+            let values = fields.chain(counters.iter().map(|(name, count)| format!("{name}={count}")));
+            format!("an import is ignored because the item existed: {}", Vec::from_iter(values).join(", "))
+        }
         ConflictKind::SupersededMove { superseded_to, winner, moved_at_s } => {
             let describe_move = |board| format!("the move to {:?}", directory.get_name(board));
             format!(

@@ -80,25 +80,25 @@ impl BoardState {
 
     /// The shown items, ascending by id. An id with a suffix is ordered as if it had none.
     pub fn items(&self, _board: BoardId) -> impl Iterator<Item = (&str, Item)> {
-        self.shown_slots().map(|slot| (slot.id(), slot.parse().to_item()))
+        self.shown_slots().map(|slot| (slot.id(), slot.parse_shown().to_item()))
     }
 
     /// The item `id`, if the board shows it.
     pub fn get_item(&self, _board: BoardId, id: &str) -> Option<Item> {
         let slot = self.get_slot(id.as_bytes()).filter(|slot| slot.shown_kind().is_some())?;
-        Some(slot.parse().to_item())
+        Some(slot.parse_shown().to_item())
     }
 
     /// The tasks that are on this board but not among its items, in the order of [`BoardState::items`].
     pub fn pending_tasks(&self) -> impl Iterator<Item = (&str, PendingTask)> {
         let slots = self.slots.iter().filter(|slot| slot.is_pending()).take(self.pending_count);
-        slots.map(|slot| (slot.id(), slot.parse().to_pending_task()))
+        slots.map(|slot| (slot.id(), slot.parse_shown().to_pending_task()))
     }
 
     /// The names of the fields of the item `id` whose latest values have not arrived, ascending.
     pub(crate) fn list_missing_fields(&self, id: &str) -> Vec<String> {
         let slot = self.get_slot(id.as_bytes()).filter(|slot| slot.is_pending());
-        slot.map(|slot| slot.parse().to_pending_task().missing_fields).unwrap_or_default()
+        slot.map(|slot| slot.parse_shown().to_pending_task().missing_fields).unwrap_or_default()
     }
 
     /// The board to which the last task with `id` has left `board`, unless that task is known to be deleted.
@@ -132,7 +132,7 @@ impl BoardState {
         self.shown_slots().fold(0, |hash, slot| {
             buffer.clear();
             write_prefixed(&mut buffer, slot.id().as_bytes());
-            slot.parse().write_values(&mut buffer);
+            slot.parse_shown().write_values(&mut buffer);
             xxh3_64_with_seed(&buffer, hash)
         })
     }

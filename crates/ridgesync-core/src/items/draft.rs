@@ -1,5 +1,6 @@
 //! An item in the middle of a transaction, and the limits on its size.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use smallvec::{SmallVec, smallvec};
@@ -7,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
-use super::reserved_names::{Target, is_version_marker};
+use super::reserved_names::{Target, format_counter_marker, is_counter_marker, is_version_marker};
 use super::value::to_str;
 use super::{
     AbsentField, Address, Amount, Birth, Content, Effect, Field, Item, ItemKind, Location, OperationError,
@@ -56,8 +57,10 @@ impl<'a> Draft<'a> {
         data.remove_merge_mark();
         // A move is later than the minimum version of the location.
         data.content.absent.retain(|absent| Target::parse(absent.name) != Some(Target::Location));
+        let counters: SmallVec<[_; 1]> =
+            data.counters.iter().filter_map(|counter| data.find_shown_counter(counter)).collect();
         let mut draft = Self { incarnation: data.incarnation, content: data.content, ..Self::new(id, stamp) };
-        for counter in data.counters {
+        for counter in counters {
             draft.counters.insert(
                 counter.name,
                 DraftCounter { before: counter.exact_value(), ..DraftCounter::default() },
@@ -75,7 +78,10 @@ impl<'a> Draft<'a> {
     pub fn set_field(&mut self, name: &'a str, value: ValueRef<'a>) -> Result<(), OperationError> {
         let id = self.id;
         check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {id:?}: field name length"))?;
-        if name.as_bytes() == FINAL_DELETE_FIELD || is_version_marker(name.as_bytes()) {
+        if name.as_bytes() == FINAL_DELETE_FIELD
+            || is_version_marker(name.as_bytes())
+            || is_counter_marker(name.as_bytes())
+        {
             return Err(OperationError::InvalidRequest(format!(
                 "item {id:?}: field name {name:?} is reserved"
             )));
@@ -91,12 +97,16 @@ impl<'a> Draft<'a> {
             }
             _ => {}
         }
-        let field = StampedField::new(name.as_bytes(), self.stamp, value);
+        self.write_field(name.as_bytes(), value);
+        Ok(())
+    }
+
+    fn write_field(&mut self, name: &'a [u8], value: ValueRef<'a>) {
+        let field = StampedField::new(name, self.stamp, value);
         self.content.absent.retain(|absent| {
             absent.name != field.name && Target::parse(absent.name) != Some(Target::Field(field.name))
         });
         *find_or_insert(&mut self.content.fields, field).0 = field;
-        Ok(())
     }
 
     pub fn create_counter(&mut self, name: &'a str, value: i64) -> Result<(), OperationError> {
@@ -104,8 +114,18 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    /// Refuses an addition that leaves the count outside 64 bits, unless it moves the count towards them.
-    pub fn add_to_counter(&mut self, name: &'a str, delta: i64) -> Result<(), OperationError> {
+    /// Refuses an addition that leaves the count outside 64 bits, unless it moves the count towards them. One that
+    /// begins the counter also writes the tombstone `marker`.
+    pub fn add_to_counter(
+        &mut self,
+        name: &'a str,
+        delta: i64,
+        marker: &'a OnceCell<Vec<u8>>,
+    ) -> Result<(), OperationError> {
+        if !self.counters.contains_key(name.as_bytes()) {
+            let marker = marker.get_or_init(|| format_counter_marker(name.as_bytes()));
+            self.write_field(marker, ValueRef::Null);
+        }
         let id = self.id;
         let counter = self.open_counter(name)?;
         let total_delta = counter.delta.get_or_insert(0);
@@ -133,7 +153,11 @@ impl<'a> Draft<'a> {
     }
 
     pub fn to_create(&self) -> Result<Effect<'a>, OperationError> {
-        let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
+        let fields = self
+            .content
+            .fields
+            .iter()
+            .filter(|field| field.value != ValueRef::Null || is_counter_marker(field.name));
         let initial = self
             .counters
             .iter()

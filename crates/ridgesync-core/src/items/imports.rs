@@ -1,44 +1,128 @@
-//! The stamps of imports, which are below those of all ordinary writes.
+//! Imports: a layer of values below all ordinary writes (journal/decisions/import-layer.md).
+//!
+//! An import skips the items that exist. If an earlier create had not reached its device, reads hide its layer instead.
 
-use super::Slot;
+use std::collections::BTreeMap;
+
+use super::reserved_names::format_counter_marker;
+use super::value::to_str;
+use super::{Conflict, Counter, Slot, SlotData};
 use crate::Stamp;
 
-/// The second of an import at the latest wall time. Second 0 marks a slot without a create, or the substitute for a
-/// written-off one.
-const FIRST_IMPORT_SECOND: u64 = 1;
-
-/// The counters of imports. A clock that was reset to 1970 issues the same seconds, with counters near 0, or near three
-/// quarters of the range if they follow a later second.
+/// The stamps of imports have these counters in each of the seconds 1 to 512. Second 0 marks a slot without a create, or the
+/// substitute for a written-off one. Under earlier releases, a clock that was reset to 1970 issued the other counters.
 const FIRST_IMPORT_COUNTER: u64 = 1 << (Stamp::COUNTER_BITS - 3);
 const IMPORT_COUNTER_COUNT: u64 = 1 << (Stamp::COUNTER_BITS - 1);
 
+/// The stamps fall as their index rises, so the earlier of two imports wins. Below this index are those of release 0.5,
+/// which used the Unix time. They are never hidden, so that an upgrade changes no item.
+const FIRST_LAYER_INDEX: u64 = 1 << 31;
+const LAST_INDEX: u64 = u32::MAX as u64;
+
+/// The time of `FIRST_LAYER_INDEX`, 2020-01-01. The last is in 2088.
+const LAYER_EPOCH_S: u64 = 1_577_836_800;
+
 impl Stamp {
-    /// A stamp in the Unix seconds 1 to 512. It falls as `wall_s` rises, so the earlier of two imports wins.
+    /// Exceeds the stamp of every import. Each ordinary write follows it, whatever its clock reads.
+    pub(crate) const ABOVE_IMPORTS: Self = Self::new(LAST_INDEX / IMPORT_COUNTER_COUNT + 2, 0);
+
+    /// The stamp of an import at `wall_s`.
     pub(crate) fn from_import_time(wall_s: u64) -> Self {
-        let offset = u64::from(u32::MAX).saturating_sub(wall_s);
-        let second = Self::from_seconds(FIRST_IMPORT_SECOND + offset / IMPORT_COUNTER_COUNT);
-        Self::from_bits(second.to_bits() + FIRST_IMPORT_COUNTER + offset % IMPORT_COUNTER_COUNT)
+        let offset = (LAST_INDEX - FIRST_LAYER_INDEX).saturating_sub(wall_s.saturating_sub(LAYER_EPOCH_S));
+        Self::new(1 + offset / IMPORT_COUNTER_COUNT, FIRST_IMPORT_COUNTER + offset % IMPORT_COUNTER_COUNT)
     }
 
     /// This stamp, or the wall time of its import.
     pub fn resolve_import_time(self) -> Self {
-        self.to_import_time().map_or(self, Self::from_seconds)
+        self.to_layer_time().or_else(|| self.to_import_index()).map_or(self, Self::from_seconds)
     }
 
-    /// The inverse of [`Stamp::from_import_time`]. `None` for an ordinary stamp.
-    fn to_import_time(self) -> Option<u64> {
-        let index = u64::from(self.counter())
+    /// The inverse of [`Stamp::from_import_time`].
+    #[inline]
+    fn to_layer_time(self) -> Option<u64> {
+        Some(self.to_import_index()?.checked_sub(FIRST_LAYER_INDEX)? + LAYER_EPOCH_S)
+    }
+
+    #[inline]
+    fn to_import_index(self) -> Option<u64> {
+        let offset = u64::from(self.counter())
             .checked_sub(FIRST_IMPORT_COUNTER)
-            .filter(|index| *index < IMPORT_COUNTER_COUNT)?;
-        u64::from(u32::MAX)
-            .checked_sub(self.seconds().checked_sub(FIRST_IMPORT_SECOND)? * IMPORT_COUNTER_COUNT + index)
+            .filter(|offset| *offset < IMPORT_COUNTER_COUNT)?;
+        LAST_INDEX.checked_sub(self.seconds().checked_sub(1)? * IMPORT_COUNTER_COUNT + offset)
     }
 }
 
 impl Slot {
+    /// Parses the slot as clients see it: without the values of a hidden import.
+    #[inline]
+    pub fn parse_shown(&self) -> SlotData<'_> {
+        let mut data = self.parse();
+        if self.may_have_conflict() && data.has_hidden_import() {
+            data = data.without_hidden_import();
+        }
+        data
+    }
+
     /// The stamp of the winning create, move or delete. That of an import is replaced by its wall time.
     pub(super) fn get_arrival_stamp(&self) -> Option<Stamp> {
         self.parse().location().map(|key| key.stamp.resolve_import_time())
+    }
+}
+
+impl<'a> SlotData<'a> {
+    /// Whether `stamp` is that of an import which lost to a create with no later wall time.
+    #[inline]
+    pub fn hides_import(&self, stamp: Stamp) -> bool {
+        let created = self.content.created;
+        stamp
+            .to_layer_time()
+            .is_some_and(|wall_s| stamp < created && created.resolve_import_time().wall_s() <= wall_s)
+    }
+
+    #[inline]
+    pub(super) fn has_hidden_import(&self) -> bool {
+        self.content.fields.iter().any(|field| self.hides_import(field.stamp))
+            || self.counters.iter().any(|counter| self.hides_import(counter.initial_stamp))
+    }
+
+    /// The conflict that lists the values which the item `id` lacks because their import is hidden.
+    pub(super) fn find_ignored_import(&self, id: &str) -> Option<Conflict> {
+        let fields: BTreeMap<_, _> = (self.content.fields.iter())
+            .filter(|field| self.hides_import(field.stamp))
+            .filter_map(|field| Some((to_str(field.name).to_owned(), field.value.to_value()?)))
+            .collect();
+        let is_ignored = |counter: &&Counter<'a>| {
+            self.find_shown_counter(counter)
+                .is_none_or(|shown| shown != **counter && shown.value() != counter.initial)
+        };
+        let ignored = self.counters.iter().filter(is_ignored);
+        let counters: BTreeMap<_, _> =
+            ignored.map(|counter| (to_str(counter.name).to_owned(), counter.initial)).collect();
+        (!fields.is_empty() || !counters.is_empty()).then(|| Conflict::IgnoredImport {
+            item: id.to_owned(),
+            fields,
+            counters,
+        })
+    }
+
+    fn without_hidden_import(&self) -> Self {
+        let mut shown = self.clone();
+        shown.content.fields.retain(|field| !self.hides_import(field.stamp));
+        shown.counters =
+            self.counters.iter().filter_map(|counter| self.find_shown_counter(counter)).collect();
+        shown
+    }
+
+    /// `counter` as clients see it. It keeps the initial value of a hidden import if it has additions, and none of them
+    /// began it: their authors all showed that value.
+    pub(super) fn find_shown_counter(&self, counter: &Counter<'a>) -> Option<Counter<'a>> {
+        if !self.hides_import(counter.initial_stamp) {
+            return Some(*counter);
+        }
+        match self.content.get_stamp(&format_counter_marker(counter.name)) {
+            Some(_) => Some(Counter { initial_stamp: Stamp::ZERO, initial: 0, ..*counter }),
+            None => (counter.changed != counter.initial_stamp).then_some(*counter),
+        }
     }
 }
 
@@ -46,23 +130,21 @@ impl Slot {
 mod tests {
     use proptest::prelude::*;
 
-    use crate::Stamp;
+    use super::*;
+
+    #[test]
+    fn an_import_of_release_0_5_keeps_its_time_and_is_no_layer() {
+        let stamp = Stamp::new(298, 5_647_871);
+        assert_eq!((stamp.resolve_import_time().seconds(), stamp.to_layer_time()), (1_800_000_000, None));
+        assert!(Stamp::from_import_time(0) < stamp);
+    }
 
     proptest! {
         #[test]
-        fn an_import_stamp_has_its_time_and_falls_with_it(wall_s in 0..u64::from(u32::MAX)) {
+        fn an_import_stamp_has_its_time_and_falls_with_it(wall_s in LAYER_EPOCH_S..3_700_000_000) {
             let stamp = Stamp::from_import_time(wall_s);
-            prop_assert_eq!(stamp.to_import_time(), Some(wall_s));
+            prop_assert_eq!(stamp.to_layer_time(), Some(wall_s));
             prop_assert!(Stamp::from_import_time(wall_s + 1) < stamp);
-        }
-
-        #[test]
-        fn the_stamps_of_reset_clocks_are_no_imports(times_s in prop::collection::vec(0..600_u64, 1..50)) {
-            let mut stamp = Stamp::ZERO;
-            for wall_s in times_s {
-                stamp = stamp.follow_at(wall_s);
-                prop_assert_eq!(stamp.to_import_time(), None);
-            }
         }
     }
 }

@@ -47,7 +47,7 @@ pub struct PendingTask {
 }
 
 /// An outcome of concurrent operations that a user should review.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Conflict {
     /// A move lost to a concurrent move or delete. The other operations of its transaction still count.
     SupersededMove {
@@ -84,6 +84,15 @@ pub enum Conflict {
         /// A hash of its values, so that a further edit is another conflict.
         version: u64,
     },
+    /// An import had a row for an item that existed, but had not reached its device. The item does not have these values.
+    IgnoredImport {
+        /// The item.
+        item: String,
+        /// The row's fields that no other transaction has written.
+        fields: BTreeMap<String, Value>,
+        /// The row's counts for the counters that no other create has.
+        counters: BTreeMap<String, i64>,
+    },
 }
 
 impl Conflict {
@@ -92,6 +101,7 @@ impl Conflict {
         let (Self::SupersededMove { item, .. }
         | Self::DuplicateId { item, .. }
         | Self::NegativeCount { item, .. }
+        | Self::IgnoredImport { item, .. }
         | Self::EditAfterClose { item, .. }) = self;
         item
     }
@@ -104,6 +114,7 @@ impl Conflict {
             Self::DuplicateId { item, .. } => compute_hash(&(1, board, item)),
             Self::NegativeCount { item, counter, value } => compute_hash(&(2, board, item, counter, value)),
             Self::EditAfterClose { item, version } => compute_hash(&(3, board, item, version)),
+            Self::IgnoredImport { item, .. } => compute_hash(&(4, board, item)),
         })
     }
 }
@@ -231,7 +242,11 @@ impl Slot {
         for (to, stamp) in data.lost_moves.list_marks().filter(|(to, _)| Some(*to) != winner) {
             conflicts.push(Conflict::SupersededMove { item: get_id(), to, stamp, winner });
         }
-        for counter in data.counters.iter().filter(|counter| winner == Some(board) && counter.value() < 0) {
+        if winner != Some(board) {
+            return;
+        }
+        conflicts.extend(data.find_ignored_import(self.id()));
+        for counter in self.parse_shown().counters.iter().filter(|counter| counter.value() < 0) {
             let (counter, value) = (to_str(counter.name).to_owned(), counter.value());
             conflicts.push(Conflict::NegativeCount { item: get_id(), counter, value });
         }

@@ -61,6 +61,7 @@ pub use properties::BoardUpdate;
 pub(crate) use properties::build_acceptance;
 pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
+pub use reserved_names::is_counter_marker;
 pub(crate) use reserved_names::is_removable_marker;
 pub use restoration::{LogExtent, LoggedOperation, Restoration, build_restoration, needs_restoration};
 pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};

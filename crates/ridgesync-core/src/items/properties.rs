@@ -250,6 +250,6 @@ fn hash_id(slot: &Slot) -> u64 {
 
 fn compute_fingerprint(slot: &Slot) -> u64 {
     let mut values = Vec::new();
-    slot.parse().write_values(&mut values);
+    slot.parse_shown().write_values(&mut values);
     hash_id(slot) << HALF_FINGERPRINT_BITS | xxh3_64(&values) >> (64 - HALF_FINGERPRINT_BITS)
 }

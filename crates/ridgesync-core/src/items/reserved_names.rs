@@ -22,6 +22,9 @@ pub(super) const MERGED_FIELD: &[u8] = b"\0merged";
 /// A tombstone with this name says that an archive has replaced a written-off value of the item.
 pub(super) const SUBSTITUTE_FIELD: &[u8] = b"\0substitute";
 
+/// A tombstone with this prefix and the hash of a name says that an `add` began that counter at 0.
+const COUNTER_PREFIX: &[u8] = b"\0counter:";
+
 /// The hexadecimal digits of a board in a name.
 const BOARD_LENGTH: usize = 16;
 
@@ -69,4 +72,14 @@ pub(super) fn is_identity_marker(name: &[u8]) -> bool {
 #[inline]
 pub(crate) fn is_removable_marker(name: &[u8]) -> bool {
     name.starts_with(MINIMUM_PREFIX) || name == MERGED_FIELD
+}
+
+/// The name of the tombstone that an `add` writes if it begins the counter `name`.
+pub(super) fn format_counter_marker(name: &[u8]) -> Vec<u8> {
+    [COUNTER_PREFIX, format!("{:08x}", xxhash_rust::xxh3::xxh3_64(name) as u32).as_bytes()].concat()
+}
+
+/// Whether the field `name` only records that an `add` began a counter.
+pub fn is_counter_marker(name: &[u8]) -> bool {
+    name.starts_with(COUNTER_PREFIX)
 }

@@ -55,7 +55,7 @@ impl Slot {
     /// The tags of this slot of `board`.
     pub fn compute_tags(&self, board: BoardId) -> ItemTags {
         let (identity, mut values) = (self.compute_identity(board), Vec::new());
-        self.parse().write_values(&mut values);
+        self.parse_shown().write_values(&mut values);
         ItemTags { version: format!("{:016x}", compute_hash(&(&identity, values))), identity }
     }
 

@@ -3,6 +3,7 @@
 //! All operations of a transaction share one stamp, so stamps cannot order them. They run on drafts of the
 //! items instead, and the slices hold the difference between the first and the last state.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
@@ -71,6 +72,7 @@ fn fold_operations(
     }
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
+    let marker_names = vec![OnceCell::new(); operations.len()];
     let mut transaction =
         Transaction { boards, stamp, wall_s, get_bound, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
@@ -84,7 +86,7 @@ fn fold_operations(
             check_limit(id.len(), MAX_ID_LENGTH, || format!("ops[{index}].item length"))?;
         }
         slices.extend(operation.boards().map(|board| (board, Vec::new())));
-        transaction.run_operation(operation)?;
+        transaction.run_operation(operation, &marker_names[index])?;
     }
     check_limit(slices.len(), MAX_BOARD_COUNT, || "board count".into())?;
     let mut effects = Vec::with_capacity(transaction.items.len());
@@ -131,7 +133,12 @@ struct OpenItem<'a> {
 }
 
 impl<'a> Transaction<'a> {
-    fn run_operation(&mut self, operation: &'a Operation) -> Result<(), OperationError> {
+    /// `marker_name` owns the name of a reserved field that `operation` writes.
+    fn run_operation(
+        &mut self,
+        operation: &'a Operation,
+        marker_name: &'a OnceCell<Vec<u8>>,
+    ) -> Result<(), OperationError> {
         let (board, id) = operation.target();
         match operation {
             Operation::Create { fields, counters, .. } => {
@@ -160,7 +167,7 @@ impl<'a> Transaction<'a> {
             }
             Operation::Add { counter, delta, .. } => {
                 let index = self.get_item(board, id, Some(ItemKind::Supply))?;
-                self.items[index].draft.add_to_counter(counter, *delta)?;
+                self.items[index].draft.add_to_counter(counter, *delta, marker_name)?;
             }
             Operation::Move { to, .. } => {
                 let index = self.get_item(board, id, Some(ItemKind::Task))?;
@@ -352,6 +359,7 @@ impl<'a> Transaction<'a> {
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
                 .fold(bound, Stamp::max)
         });
+        let overwritten = overwritten.max(Stamp::ABOVE_IMPORTS);
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }
 

@@ -22,8 +22,9 @@ import { getDeviceName, getStatus } from "./status.js";
 /** @typedef {{type: "negative_count", counter: string, value: number | bigint}} NegativeCount */
 /** @typedef {{type: "duplicate_id", original: string}} DuplicateId */
 /** @typedef {{type: "edit_after_close"}} EditAfterClose */
+/** @typedef {{type: "ignored_import", fields: object, counters: object}} IgnoredImport */
 /** @typedef {{id: string, board: string, item: string, title: string | null, cause?: Change}} ConflictBase */
-/** @typedef {ConflictBase & (SupersededMove | NegativeCount | DuplicateId | EditAfterClose)} Conflict */
+/** @typedef {ConflictBase & (SupersededMove | NegativeCount | DuplicateId | EditAfterClose | IgnoredImport)} Conflict */
 
 const PAGE_SIZE = 25;
 
@@ -120,6 +121,11 @@ function describeConflict(conflict, getBoardName) {
     }
     case "edit_after_close":
       return [`Changed on ${board} by an edit that arrived after the board was closed. The edit is kept.`];
+    case "ignored_import": {
+      const entries = [...Object.entries(conflict.fields), ...Object.entries(conflict.counters)];
+      const values = entries.map(([name, value]) => `${isolateText(name)}: ${isolateText(String(value))}`);
+      return [`An import was ignored, because the item existed on ${board}.`, `Left out: ${values.join(", ")}.`];
+    }
     case "superseded_move": {
       const { cause, superseded_to: destination, winner } = conflict;
       const author = cause ? `by ${getDeviceName(cause)}` : "by a device that this one's history does not name";

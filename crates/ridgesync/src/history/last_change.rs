@@ -56,7 +56,7 @@ pub(crate) fn find_last_change(
     let Some(slot) = view.boards().get(&board).and_then(|state| state.get_slot(item.as_bytes())) else {
         return Ok(None);
     };
-    let data = slot.parse();
+    let data = slot.parse_shown();
     let lineages = Lineages::find(view, reader, index, (board, data.id), &[])?;
     let lineage = lineages.get_lineage((board, data.birth));
     let mut cursors = lineages.list_cursors(|other| Some(other) == lineage);

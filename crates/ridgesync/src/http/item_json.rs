@@ -6,7 +6,7 @@ use serde::Serialize;
 /// Appends `"ID":{"fields":{..},"counters":{..}}`.
 pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
     write_key(output, slot.id().as_bytes());
-    let slot = slot.parse();
+    let slot = slot.parse_shown();
     output.extend_from_slice(br#"{"fields":{"#);
     for field in slot.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
         write_key(output, field.name);
