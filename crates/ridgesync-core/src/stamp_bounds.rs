@@ -21,6 +21,8 @@ pub struct StampBounds {
     floor: Stamp,
     /// By the hash of an item id. Each exceeds `floor`.
     rows: imbl::OrdMap<u32, Stamp>,
+    /// The latest stamp that any device is known to have had before its upgrade: see [`Stamp::raise_to_released_position`].
+    released: Stamp,
 }
 
 /// The difference between two [`StampBounds`]: the later floor, and the rows that differ.
@@ -28,6 +30,7 @@ pub struct StampBounds {
 pub(crate) struct BoundsChange {
     pub floor: Stamp,
     pub rows: Vec<(u32, Stamp)>,
+    pub released: Stamp,
 }
 
 /// The bounds on what the entries of a cut have written.
@@ -73,9 +76,17 @@ impl StampBounds {
         self.floor
     }
 
+    pub(crate) fn released(&self) -> Stamp {
+        self.released
+    }
+
+    pub(crate) fn set_released(&mut self, released: Stamp) {
+        self.released = released;
+    }
+
     pub(crate) fn raise_floor(&mut self, floor: Stamp) {
         if floor > self.floor {
-            self.apply_change(BoundsChange { floor, rows: Vec::new() });
+            self.apply_change(BoundsChange { floor, rows: Vec::new(), released: self.released });
         }
     }
 
@@ -86,13 +97,13 @@ impl StampBounds {
             self.rows.iter().filter(|(hash, stamp)| **stamp > later.floor && !later.rows.contains_key(*hash));
         let rows =
             changed.map(|(hash, stamp)| (*hash, *stamp)).chain(removed.map(|(hash, _)| (*hash, Stamp::ZERO)));
-        BoundsChange { floor: later.floor, rows: rows.collect() }
+        BoundsChange { floor: later.floor, rows: rows.collect(), released: later.released }
     }
 
-    pub(crate) fn apply_change(&mut self, BoundsChange { floor, rows }: BoundsChange) {
+    pub(crate) fn apply_change(&mut self, BoundsChange { floor, rows, released }: BoundsChange) {
         self.rows.extend(rows);
         self.rows = std::mem::take(&mut self.rows).into_iter().filter(|(_, stamp)| *stamp > floor).collect();
-        self.floor = floor;
+        (self.floor, self.released) = (floor, released);
     }
 
     fn merge_bounds(&mut self, other: &Self) {
@@ -132,14 +143,17 @@ impl StampBounds {
 }
 
 impl BoundedCut {
-    /// Whether `other` has further entries, or a lower floor for the same ones.
+    /// Whether `other` has further entries, a lower floor for the same ones, or a later released stamp.
     pub(crate) fn is_improved_by(&self, other: &Self) -> bool {
-        !other.cut.is_subset(&self.cut) || (other.bounds.floor < self.bounds.floor && other.cut == self.cut)
+        !other.cut.is_subset(&self.cut)
+            || (other.bounds.floor < self.bounds.floor && other.cut == self.cut)
+            || other.bounds.released > self.bounds.released
     }
 
     /// The bounds on both cuts. Those of `other` replace these if its cut includes this one, so a high floor can fall again.
     pub(crate) fn union(&self, other: &Self) -> Self {
-        let mut bounds = other.bounds.clone();
+        let released = self.bounds.released.max(other.bounds.released);
+        let mut bounds = StampBounds { released, ..other.bounds.clone() };
         if !self.cut.is_subset(&other.cut) {
             bounds.merge_bounds(&self.bounds);
         }

@@ -34,18 +34,18 @@ pub fn build_slices_at(
     stamp: Stamp,
     wall_s: u64,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    build_slices_with_bounds(boards, operations, (stamp, wall_s), &|_| stamp)
+    build_slices_with_bounds(boards, operations, (stamp, wall_s), (&|_| stamp, Stamp::ZERO))
 }
 
 /// Like [`build_slices_at`]. For an item's key, `get_bound` returns an upper bound on the stamps that the transaction's
-/// causal past has written to it on any board, and that its slot lacks.
+/// causal past has written to it on any board, and that its slot lacks. `released` is the latest stamp of an earlier release.
 pub fn build_slices_with_bounds(
     boards: &BoardMap,
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
-    get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
+    (get_bound, released): (&dyn Fn(ItemKey<'_>) -> Stamp, Stamp),
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    fold_operations(boards, operations, (stamp, wall_s), get_bound, SizeLimits::Standard)
+    fold_operations(boards, operations, (stamp, wall_s), (get_bound, released), SizeLimits::Standard)
 }
 
 impl SizeLimits {
@@ -56,7 +56,7 @@ impl SizeLimits {
         operations: &[Operation],
         stamp: Stamp,
     ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-        fold_operations(boards, operations, (stamp, stamp.seconds()), &|_| stamp, self)
+        fold_operations(boards, operations, (stamp, stamp.seconds()), (&|_| stamp, Stamp::ZERO), self)
     }
 }
 
@@ -64,7 +64,7 @@ fn fold_operations(
     boards: &BoardMap,
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
-    get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
+    (get_bound, released): (&dyn Fn(ItemKey<'_>) -> Stamp, Stamp),
     limits: SizeLimits,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
@@ -73,8 +73,15 @@ fn fold_operations(
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
     let marker_names = vec![OnceCell::new(); operations.len()];
-    let mut transaction =
-        Transaction { boards, stamp, wall_s, get_bound, items: Vec::new(), indices: BTreeMap::new() };
+    let mut transaction = Transaction {
+        boards,
+        stamp,
+        wall_s,
+        get_bound,
+        released,
+        items: Vec::new(),
+        indices: BTreeMap::new(),
+    };
     for (index, operation) in operations.iter().enumerate() {
         let (board, id) = operation.target();
         if id.is_empty() {
@@ -114,6 +121,7 @@ struct Transaction<'a> {
     wall_s: u64,
     /// See [`build_slices_with_bounds`].
     get_bound: &'a dyn Fn(ItemKey<'_>) -> Stamp,
+    released: Stamp,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -359,7 +367,8 @@ impl<'a> Transaction<'a> {
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
                 .fold(bound, Stamp::max)
         });
-        let overwritten = overwritten.max(Stamp::ABOVE_IMPORTS);
+        let overwritten =
+            overwritten.raise_to_released_position(self.released, wall_s).max(Stamp::ABOVE_IMPORTS);
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }
 

@@ -6,6 +6,7 @@
 
 mod convert3;
 mod convert5;
+mod future_stamps;
 mod labels;
 mod origin_ids;
 mod store3;

@@ -3,7 +3,7 @@
 
 use super::Replica;
 use crate::stamp_bounds::BoundedCut;
-use crate::state::Event;
+use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{DotSet, Stamp};
 
@@ -34,9 +34,12 @@ impl FutureStamps {
         self.past.as_ref().map_or(self.limit, |past| past.visible.bounds.get_bound(id).min(self.limit))
     }
 
-    /// Notes a commit at `wall_s`, after which the next one has `dependencies`.
-    pub fn record_commit(&mut self, wall_s: u64, dependencies: &DotSet) {
-        (self.limit, self.dependencies) = (self.limit.follow_at(wall_s), Some(dependencies.clone()));
+    /// Notes the commit at `wall_s` that has led to `state`.
+    pub fn record_commit(&mut self, wall_s: u64, state: &State) {
+        let overwritten =
+            self.limit.raise_to_released_position(state.added.archived_bounds.bounds.released(), wall_s);
+        self.limit = overwritten.max(Stamp::ABOVE_IMPORTS).follow_at(wall_s);
+        self.dependencies = Some(state.dependencies.clone());
     }
 }
 

@@ -120,7 +120,7 @@ impl<S: Store> Replica<S> {
                 &state.select_client_boards(),
                 operations,
                 (stamp, now.wall_s),
-                &|key| future_stamps.get_bound(key.id),
+                (&|key| future_stamps.get_bound(key.id), state.added.archived_bounds.bounds.released()),
             )?)
         })
     }
@@ -203,13 +203,15 @@ impl<S: Store> Replica<S> {
         self.wall_s = now.wall_s;
         self.run_staged(Self::repair_inconsistent_tasks)?;
         self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
-        let mut clock = self.state.counters.clock;
+        let (mut clock, released) =
+            (self.state.counters.clock, self.state.added.archived_bounds.bounds.released());
+        clock.observe(clock.latest.raise_to_released_position(released, now.wall_s));
         let stamp = clock.issue_stamp(now.wall_s);
         let slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
-            replica.future_stamps.record_commit(now.wall_s, &replica.state.dependencies);
+            replica.future_stamps.record_commit(now.wall_s, &replica.state);
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
         })?)

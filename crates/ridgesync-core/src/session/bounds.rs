@@ -82,7 +82,7 @@ impl Channel {
                     self.clocks.get_received_s().wrapping_add_signed(*offset_s),
                     (*counter).into(),
                 );
-                apply_change(BoundsChange { floor, rows: Vec::new() }, None);
+                apply_change(BoundsChange { floor, ..BoundsChange::default() }, None);
             }
             Message::StampBounds { change, cut } => apply_change(change.clone(), cut.as_deref().cloned()),
             _ => *named_cut = named_cut.union(find_archived_cut(message)?),
@@ -119,6 +119,8 @@ impl Channel {
         let limit = self.compute_row_limit();
         self.bounds.exceeded_row_limit = (limit < row_count.min(MAX_ROW_COUNT)).then_some(limit);
         bounds.truncate_rows(row_count.min(limit));
+        let released = state.added.archived_bounds.bounds.released();
+        bounds.set_released(if released.seconds() > earlier_s { released } else { Stamp::ZERO });
         let stated = StatedBounds { bounds, cut: (!state.archived.is_subset(&cut)).then_some(cut) };
         let previous = self.bounds.sent.replace(stated.clone());
         if previous.as_ref() == Some(&stated) {
@@ -126,7 +128,8 @@ impl Channel {
         }
         let change = previous.map(|sent| sent.bounds).unwrap_or_default().compute_change(&stated.bounds);
         let (floor, sent_s) = (change.floor, self.clocks.get_sent_s());
-        self.send(match !floor.has_tail() && change.rows.is_empty() && stated.cut.is_none() {
+        let has_only_floor = change.rows.is_empty() && change.released == Stamp::ZERO;
+        self.send(match has_only_floor && !floor.has_tail() && stated.cut.is_none() {
             true => Message::StampFloor {
                 offset_s: floor.seconds().wrapping_sub(sent_s) as i64,
                 counter: floor.counter(),

@@ -40,7 +40,8 @@ pub struct History {
 struct Run {
     /// From its first entry to its last, once it is part of a history.
     range: Option<DotRange>,
-    stamps: Vec<(u32, Stamp)>,
+    /// As [`Stamp::to_bits`] gives them.
+    stamps: Vec<(u32, u64)>,
     /// The writer of each of an entry's [tags](EntryRef::list_tags).
     tags: Vec<(u32, WriterId)>,
     edges: Vec<Edge>,
@@ -131,7 +132,8 @@ impl History {
         DotSet::from_prefixes(self.list_runs(dots).filter_map(|(range, run)| {
             // Written-off entries have no stamp, so a writer's stamps need not ascend.
             let keys = run.select_stamps(range).iter();
-            let keys = keys.map(|&(sequence, stamp)| (stamp, Dot::new(range.writer, sequence)));
+            let keys =
+                keys.map(|&(sequence, bits)| (Stamp::from_bits(bits), Dot::new(range.writer, sequence)));
             keys.take_while(|key| *key < limit).last().map(|(_, dot)| dot)
         }))
     }
@@ -208,7 +210,7 @@ impl Run {
         mut is_kept: impl FnMut(BoardId) -> bool,
     ) {
         let sequence = entry.dot.sequence;
-        self.stamps.push((sequence, entry.stamp));
+        self.stamps.push((sequence, entry.stamp.to_bits()));
         self.tags.extend(entry.list_tags().map(|tag| (sequence, tag.writer)));
         push_edges(&mut self.edges, entry, indices);
         for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
@@ -236,7 +238,7 @@ impl Run {
         append_exact(&mut target.operations, &mut self.operations);
     }
 
-    fn select_stamps(&self, range: DotRange) -> &[(u32, Stamp)] {
+    fn select_stamps(&self, range: DotRange) -> &[(u32, u64)] {
         select_range(&self.stamps, range, |(sequence, _)| *sequence)
     }
 
@@ -244,7 +246,8 @@ impl Run {
     fn get_stamp(&self, sequence: u32) -> Stamp {
         // Only a tablet's runs have holes.
         let row = self.stamps.get((sequence - self.stamps[0].0) as usize).filter(|row| row.0 == sequence);
-        row.unwrap_or_else(|| &self.stamps[self.stamps.partition_point(|row| row.0 < sequence)]).1
+        let row = row.unwrap_or_else(|| &self.stamps[self.stamps.partition_point(|row| row.0 < sequence)]);
+        Stamp::from_bits(row.1)
     }
 
     #[inline]

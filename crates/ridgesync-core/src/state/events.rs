@@ -201,6 +201,7 @@ impl State {
                 self.added.saved_format = 5;
             }
             StoreUpgraded => {
+                self.added.archived_bounds.bounds.set_released(self.counters.clock.latest);
                 // The transfers of an earlier release can have its defects.
                 (self.transfer, self.volatile.applied_transfer) = (None, None);
                 self.added.unindexed_requests = self.whole.clone();

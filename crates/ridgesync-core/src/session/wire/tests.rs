@@ -177,7 +177,11 @@ fn list_messages() -> Vec<Message> {
         Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
         Message::StampBounds {
-            change: BoundsChange { floor: stamp, rows: vec![(3, Stamp::from_seconds(9).follow_at(7))] },
+            change: BoundsChange {
+                floor: stamp,
+                released: stamp,
+                rows: vec![(3, Stamp::from_seconds(9).follow_at(7))],
+            },
             cut: Some(refer(1)),
         },
         Message::RelayPaused(true),
