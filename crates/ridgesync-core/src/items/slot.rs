@@ -289,6 +289,7 @@ impl<'a> SlotData<'a> {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         let may_have_conflict = !self.lost_moves.is_empty()
             || self.counters.iter().any(|counter| counter.exact_value() < 0)
+            || self.has_hidden_import()
             || self.has_merged_items();
         let address = Location::find_winning_address(&self.locations);
         let has_extension = self.content.has_addresses();
