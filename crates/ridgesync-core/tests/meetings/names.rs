@@ -1,5 +1,6 @@
 //! The directory of board names.
 
+use ridgesync_core::items::BoardUpdate;
 use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::{BoardId, Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, Time};
 
@@ -51,4 +52,50 @@ fn a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_kno
         fleet.run_meeting(relay, peer, true);
     }
     assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
+}
+
+fn set_closed(fleet: &mut Fleet, device: usize, closed: bool) {
+    let update = BoardUpdate { name: None, closed: Some(closed) };
+    fleet.replicas[device].update_board(fleet.boards[&'A'], update, None, fleet.now).unwrap();
+    fleet.flush(device);
+}
+
+#[test]
+fn the_join_decides_whether_a_tablet_keeps_a_closed_board() {
+    let (archive, outdated_holder, joiner) = (0, 1, 2);
+    for (keep_closed, knows_closing, source, expected) in [
+        (None, false, outdated_holder, [false, false]),
+        (None, true, outdated_holder, [true, false]),
+        (None, false, archive, [true, false]),
+        (Some(true), false, outdated_holder, [true, true]),
+        (Some(false), true, archive, [false, false]),
+    ] {
+        let mut fleet = Fleet::new(&["*", "A", "B"]);
+        set_closed(&mut fleet, archive, true);
+        if knows_closing {
+            let mut deliveries = fleet.replicas[archive].view().create_bootstrap(&[fleet.boards[&'A']]);
+            deliveries.retain(|delivery| matches!(delivery, Delivery::Labels(_)));
+            apply_deliveries(&mut fleet.replicas[joiner], deliveries, fleet.now).unwrap();
+        }
+        fleet.change_replica_set(joiner, "A", "");
+        if let Some(keep_closed) = keep_closed {
+            fleet.replicas[joiner].set_keep_closed(&[fleet.boards[&'A']], keep_closed).unwrap();
+            fleet.flush(joiner);
+        }
+        fleet.run_meeting(joiner, source, false);
+        fleet.restart(joiner);
+        // The second result follows a reopening and another closing.
+        let is_kept = [0, 1].map(|_| {
+            (0..2).for_each(|_| _ = fleet.run_meeting(joiner, archive, false));
+            let is_kept = fleet.get_count(joiner, 'A').is_some();
+            set_closed(&mut fleet, archive, false);
+            fleet.run_meeting(joiner, archive, false);
+            set_closed(&mut fleet, archive, true);
+            is_kept
+        });
+        assert_eq!(
+            is_kept, expected,
+            "keep_closed {keep_closed:?}, knows_closing {knows_closing}, source {source}"
+        );
+    }
 }

@@ -1,6 +1,6 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
-use ridgesync_core::items::Value;
+use ridgesync_core::items::{BoardUpdate, Value};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
 
@@ -358,5 +358,122 @@ fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_val
         let view = fleet.replicas[ARCHIVE].view();
         let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
+    }
+}
+
+/// The name of X and whether it is closed, as `device` lists them.
+fn get_label(fleet: &Fleet, device: usize) -> (String, bool) {
+    let info = fleet.replicas[device].view().get_board_info(fleet.boards[&'X']);
+    (info.name.unwrap(), info.closed)
+}
+
+#[test]
+fn a_device_without_the_board_drops_a_written_off_label_until_its_reissue_is_archived() {
+    let (mut fleet, bystander) = (Fleet::new(&["X", "X", "*", "Y"]), 3);
+    let (backup, first_label) = (fleet.replicas[ARCHIVE].store().clone(), get_label(&fleet, ARCHIVE));
+    let update = BoardUpdate { name: Some("renamed"), closed: Some(true) };
+    let lost = fleet.replicas[AUTHOR].update_board(fleet.boards[&'X'], update, None, fleet.now).unwrap();
+    fleet.flush(AUTHOR);
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    let mut deliveries = fleet.replicas[ARCHIVE].view().create_bootstrap(&[fleet.boards[&'X']]);
+    deliveries.retain(|delivery| matches!(delivery, Delivery::Labels(_)));
+    apply_deliveries(&mut fleet.replicas[bystander], deliveries, fleet.now).unwrap();
+    assert_eq!(get_label(&fleet, bystander), ("renamed".into(), true));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.run_meeting(bystander, TABLET, false);
+    fleet.restart(bystander);
+    assert_eq!(get_label(&fleet, bystander), first_label);
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(bystander, ARCHIVE, false);
+    assert_eq!(get_label(&fleet, bystander), ("renamed".into(), true));
+}
+
+/// The author moves a task from X to Y, the tablet shows that, and the archive loses it. If the tablet lacks Y, a fourth
+/// device has moved the task to Z just before.
+fn lose_move(tablet_boards: &str) -> (Fleet, Dot) {
+    let mut fleet = Fleet::new(&["XY", tablet_boards, "*", "XYZ"]);
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": fleet.boards[&'X'], "item": "task", "fields": {"crew": 7}}]));
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    if !tablet_boards.contains('Y') {
+        fleet.commit(3, json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Z']}]));
+    }
+    fleet.pass_time(20);
+    let lost = fleet.commit(AUTHOR, json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Y']}]));
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    (fleet, lost)
+}
+
+/// Writes `lost` off, and returns the boards on which the archive then shows the task.
+fn find_task_after_write_off(fleet: &mut Fleet, lost: Dot) -> String {
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(fleet, ARCHIVE, lost);
+    for _ in 0..3 {
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+    }
+    let view = fleet.replicas[ARCHIVE].view();
+    let has_task =
+        |name: &char| view.get_board(fleet.boards[name]).unwrap().task_ids().any(|id| id == "task");
+    "XYZ".chars().filter(has_task).collect()
+}
+
+#[test]
+fn a_tablet_does_not_copy_a_written_off_move_into_a_repair() {
+    let (mut fleet, lost) = lose_move("XY");
+    fleet.commit(TABLET, json!([{"op": "set", "board": fleet.boards[&'Y'], "item": "task", "fields": {"crew": 8}}]));
+    assert_eq!(find_task_after_write_off(&mut fleet, lost), "X");
+    assert_eq!(fleet.hash_board(TABLET, 'X'), fleet.hash_board(ARCHIVE, 'X'));
+}
+
+#[test]
+fn a_move_that_lost_to_a_written_off_one_does_not_stay_pending() {
+    let (mut fleet, lost) = lose_move("XZ");
+    fleet.run_meeting(TABLET, 3, false);
+    let view = fleet.replicas[TABLET].view();
+    assert_eq!(view.get_board(fleet.boards[&'Z']).unwrap().pending_tasks().count(), 1);
+    assert_eq!(find_task_after_write_off(&mut fleet, lost), "Z");
+    assert_eq!(fleet.hash_board(TABLET, 'Z'), fleet.hash_board(ARCHIVE, 'Z'));
+}
+
+#[test]
+fn a_reissue_gives_the_values_that_its_original_would_have_given() {
+    for (lost_value, other_value, edit_count) in [(1, 2, 1), (2, 1, 1), (1, 2, 2), (2, 1, 2)] {
+        let [expected, actual] = [false, true].map(|is_written_off| {
+            let (mut fleet, editor) = (Fleet::new(&["XY", "X", "*", "X"]), 3);
+let board = fleet.boards[&'X'];
+            fleet.commit(AUTHOR, json!([{"op": "create", "board": board, "item": "task"}]));
+            fleet.meet_all();
+            fleet.pass_time(20);
+            let backup = fleet.replicas[ARCHIVE].store().clone();
+            let build_set =
+                |value| json!({"op": "set", "board": board, "item": "task", "fields": {"crew": value}});
+            let create = json!({"op": "create", "board": board, "item": "pump", "counters": {"count": 40}});
+            let lost = fleet.commit(AUTHOR, json!([build_set(lost_value), create]));
+            (0..edit_count).for_each(|_| _ = fleet.commit(editor, json!([build_set(other_value)])));
+            fleet.run_meeting(AUTHOR, ARCHIVE, false);
+            fleet.run_meeting(TABLET, ARCHIVE, false);
+            fleet.commit(
+                TABLET,
+                json!([{"op": "add", "board": board, "item": "pump", "counter": "count", "delta": -3}]),
+            );
+            if is_written_off {
+                fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+                fleet.run_meeting(TABLET, ARCHIVE, false);
+                write_off(&mut fleet, ARCHIVE, lost);
+                [TABLET, editor].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+            }
+            fleet.meet_all();
+            Vec::from_iter(fleet.replicas.iter().map(|replica| {
+                let get_item = |id| replica.view().get_board(board).unwrap().get_item(board, id).unwrap();
+                (get_item("task").fields, get_item("pump").counters["count"])
+            }))
+        });
+        assert_eq!((&actual, expected[0].1), (&expected, 37));
     }
 }
