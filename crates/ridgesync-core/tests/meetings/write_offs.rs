@@ -396,14 +396,23 @@ fn a_device_without_the_board_drops_a_written_off_label_until_its_reissue_is_arc
 /// device has moved the task to Z just before.
 fn lose_move(tablet_boards: &str) -> (Fleet, Dot) {
     let mut fleet = Fleet::new(&["XY", tablet_boards, "*", "XYZ"]);
-    fleet.commit(AUTHOR, json!([{"op": "create", "board": fleet.boards[&'X'], "item": "task", "fields": {"crew": 7}}]));
+    fleet.commit(
+        AUTHOR,
+        json!([{"op": "create", "board": fleet.boards[&'X'], "item": "task", "fields": {"crew": 7}}]),
+    );
     fleet.meet_all();
     let backup = fleet.replicas[ARCHIVE].store().clone();
     if !tablet_boards.contains('Y') {
-        fleet.commit(3, json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Z']}]));
+        fleet.commit(
+            3,
+            json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Z']}]),
+        );
     }
     fleet.pass_time(20);
-    let lost = fleet.commit(AUTHOR, json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Y']}]));
+    let lost = fleet.commit(
+        AUTHOR,
+        json!([{"op": "move", "board": fleet.boards[&'X'], "item": "task", "to": fleet.boards[&'Y']}]),
+    );
     fleet.run_meeting(AUTHOR, ARCHIVE, false);
     fleet.run_meeting(TABLET, ARCHIVE, false);
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
@@ -426,7 +435,10 @@ fn find_task_after_write_off(fleet: &mut Fleet, lost: Dot) -> String {
 #[test]
 fn a_tablet_does_not_copy_a_written_off_move_into_a_repair() {
     let (mut fleet, lost) = lose_move("XY");
-    fleet.commit(TABLET, json!([{"op": "set", "board": fleet.boards[&'Y'], "item": "task", "fields": {"crew": 8}}]));
+    fleet.commit(
+        TABLET,
+        json!([{"op": "set", "board": fleet.boards[&'Y'], "item": "task", "fields": {"crew": 8}}]),
+    );
     assert_eq!(find_task_after_write_off(&mut fleet, lost), "X");
     assert_eq!(fleet.hash_board(TABLET, 'X'), fleet.hash_board(ARCHIVE, 'X'));
 }
@@ -446,7 +458,7 @@ fn a_reissue_gives_the_values_that_its_original_would_have_given() {
     for (lost_value, other_value, edit_count) in [(1, 2, 1), (2, 1, 1), (1, 2, 2), (2, 1, 2)] {
         let [expected, actual] = [false, true].map(|is_written_off| {
             let (mut fleet, editor) = (Fleet::new(&["XY", "X", "*", "X"]), 3);
-let board = fleet.boards[&'X'];
+            let board = fleet.boards[&'X'];
             fleet.commit(AUTHOR, json!([{"op": "create", "board": board, "item": "task"}]));
             fleet.meet_all();
             fleet.pass_time(20);
