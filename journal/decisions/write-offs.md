@@ -45,3 +45,22 @@ Treating every write-off of a 0.3.0 tablet as new dropped the only snapshot of a
 snapshots only if a reissue appears, which is the case in which its archives disagreed.
 
 Showing a slot without a location would have been simpler than the archive's create, but a late edit of an expired slot looks the same.
+
+## Release 0.6.0
+
+**Substitutes no longer wait for a complete log.** A destroyed or missing transaction kept a task pending for good. The archive now takes the latest surviving value, and looks again
+when the slot changes or the log is complete. While its log has gaps, it replaces only absent values and its own substitutes: a shown value can come from a damaged entry.
+The review ranks a substitute just below the real value. That needs a further field in every register and in the codec, and was not built. A correction instead takes the
+least stamp above the lost one, which is below every edit that follows it. So a tablet can show a substitute beside a reissued original until the archive's correction arrives.
+
+**A minimum version can wait for a written-off move.** The combined model found that the rival copy then stayed pending. A restoration ends the minimum by a tombstone. Raising the copy's
+key would have made an arrival that no departure names, and voiding the source board would have disabled later minimums.
+
+**One empty entry stands for many reissues.** After 1,000 reissues, a join of 40 boards took 125,516 bytes. It now passes the case's limit of 20,000. That entry is itself
+reissued if it is written off, since heads rely on its dependencies.
+
+**Two leads were not confirmed.** A supply reads 0 plus its later additions after the write-off of its create, as documented, and gets its count back with the reissue. In four orders of
+two edits in one second, a reissue gave the winner that its original gave. In 0.5.0 a corrected substitute took the next counter, which can tie with such an edit; that may have been the lead.
+
+**Open: a share of repairs that follows a lost share** (`repairs_wait_for_lost_share`). No code was tried. Independent writers do not suffice, since each commit also depends on the one before.
+Each share would need the whole head set and dependencies by slot, and `unforwarded` assumes one order. An archive cannot write the gap off by itself: those entries may have been archived and followed by users' edits.

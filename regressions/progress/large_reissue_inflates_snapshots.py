@@ -1,5 +1,5 @@
 """Expected: the snapshots of 40 boards with one supply each take less than a second of a satellite link (B9).
-Open: each of the author's 1,000 reissues is a head of each of its boards.
+0.5.0: each of the author's 1,000 reissues is a head of each of its boards.
 """
 
 from support.case import check_condition
