@@ -982,3 +982,57 @@ fn a_client_can_repeat_thousands_of_requests() {
     }
     assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(3_000); 3]);
 }
+
+#[test]
+fn a_retry_counts_once_its_first_commit_is_destroyed_and_written_off() {
+    let (mut fleet, backup) = create_fleet();
+    let range = commit_draw(&mut fleet).into();
+    fleet.meet_all();
+    restore_tablet(&mut fleet, &backup);
+    commit_draw(&mut fleet);
+    fleet.meet_all();
+    (TABLET..=ARCHIVE).for_each(|device| _ = deliver(&mut fleet, device, Delivery::Damaged(range)));
+    let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
+    deliver(&mut fleet, ARCHIVE, Delivery::Notices(vec![notice]));
+    fleet.meet_all();
+    assert_counts(&fleet, 1);
+}
+
+#[test]
+fn a_copy_that_follows_another_is_void_despite_a_slow_clock_and_a_restart() {
+    let (mut fleet, backup) = create_fleet();
+    let [request, edit] = ["started", "done"].map(|status| build_set(&fleet, "t", status));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    fleet.now.wall_s -= 3_600;
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.now.wall_s += 3_600;
+    fleet.restart(TABLET);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+}
+
+#[test]
+fn a_moved_task_keeps_a_value_with_the_stamp_of_a_retry() {
+    for is_one_transaction in [false, true] {
+        let (mut fleet, backup) = create_fleet();
+        let holder = fleet.add_device("Z");
+        let [request, edit] = ["started", "done"].map(|status| build_set(&fleet, "t", status));
+        commit_history(&mut fleet, &[(TABLET, &request)]);
+        let transactions = [edit, build_move(&fleet, 'X', 'Z')];
+        if is_one_transaction {
+            // The entry of the move then has a greater stamp than its operations.
+            commit_future_stamp(&mut fleet, 3_600);
+        }
+        restore_tablet(&mut fleet, &backup);
+        commit_request(&mut fleet, TABLET, &request, "0");
+        match is_one_transaction {
+            true => {
+                _ = fleet.commit(MATE, transactions.iter().map(|operations| operations[0].clone()).collect())
+            }
+            false => transactions.into_iter().for_each(|operations| _ = fleet.commit(MATE, operations)),
+        }
+        [MATE, TABLET, holder].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
+        assert_eq!(fleet.hash_board(holder, 'Z'), fleet.hash_board(ARCHIVE, 'Z'));
+        assert_eq!(find_outcome(&mut fleet, "t"), Some(('Z', json!("done"))));
+    }
+}

@@ -387,7 +387,10 @@ impl DeviceChecker<'_> {
             .wrapping_sub(run.initial_checksums[board])
             .wrapping_sub(sums.checksum_change);
         let has_write_off = self.logs.written_off_boards.contains(board);
-        if surplus != 0 && !has_write_off && !self.logs.uncertain_boards.contains(board) {
+        let has_known_counters = !has_write_off && !self.logs.uncertain_boards.contains(board);
+        let void_checksums =
+            self.logs.repeated_requests.compute_void_checksums(run.entries, board, &self.state.shown);
+        if has_known_counters && !void_checksums.allowed.contains(&surplus.wrapping_neg()) {
             self.report_wrong_counters(at, board, surplus);
         }
         // The counters are settled above, so observations compare only the rest, except after a write-off.
@@ -395,6 +398,7 @@ impl DeviceChecker<'_> {
             board: board as u32,
             set_hash: sums.set_hash,
             content_hash: read.content_hash ^ if has_write_off { read.counter_checksum } else { 0 },
+            has_duplicate: has_known_counters && surplus.wrapping_neg() != void_checksums.expected,
             device: self.device,
             at,
             changes: read.changes.clone(),

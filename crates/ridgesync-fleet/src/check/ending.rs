@@ -88,6 +88,13 @@ pub(super) fn check_ending(
         Vec::new()
     };
     ending.settled_device_count = settled.len();
+    for read in settled.iter().flat_map(|device| &device.state.boards) {
+        if read.has_duplicate && values.logs.repeated_boards.contains(read.board as usize) {
+            let describe =
+                || format!("{} counts a repeated request twice", run.get_board_name(read.board as usize));
+            findings.add(Promise::Convergent, read.device, read.at, describe);
+        }
+    }
     findings =
         findings.merge(values.compare_observations(settled.iter().flat_map(|device| &device.state.boards)));
     ending.differing_board_count =

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::authorship::{Authorship, SentOperation};
 use super::entries::{Entries, Frontier};
+use super::repeated_requests::RepeatedRequests;
 use crate::history::Catalog;
 use crate::scenario::{Action, Counters, Fields, Operation};
 
@@ -33,6 +34,9 @@ pub(super) struct ItemLogs<'a> {
     pub uncertain_boards: FixedBitSet,
     /// What written-off transactions named. Their items are in `uncertain_items` too.
     pub written_off_boards: FixedBitSet,
+    pub repeated_requests: RepeatedRequests,
+    /// What those named. Their items are in `uncertain_items` too.
+    pub repeated_boards: FixedBitSet,
 }
 
 impl<'a> ItemLogs<'a> {
@@ -62,15 +66,28 @@ impl<'a> ItemLogs<'a> {
         items_by_board.iter_mut().for_each(Vec::dedup);
         let uncertain = authorships.iter().flat_map(|authorship| &authorship.uncertain_operations);
         let written_off = authorships.iter().flat_map(|authorship| &authorship.written_off_operations);
+        let repeated_requests = RepeatedRequests::new(entries);
+        let repeated = repeated_requests.list_operations(entries);
         let uncertain_items = uncertain
             .clone()
             .chain(written_off.clone())
+            .chain(repeated.clone())
             .filter(is_known)
             .map(|sent| sent.item as usize)
             .collect();
         let uncertain_boards = uncertain.flat_map(|sent| sent.operation.boards()).collect();
         let written_off_boards = written_off.flat_map(|sent| sent.operation.boards()).collect();
-        Self { operations, offsets, items_by_board, uncertain_items, uncertain_boards, written_off_boards }
+        let repeated_boards = repeated.flat_map(|sent| sent.operation.boards()).collect();
+        Self {
+            operations,
+            offsets,
+            items_by_board,
+            uncertain_items,
+            uncertain_boards,
+            written_off_boards,
+            repeated_requests,
+            repeated_boards,
+        }
     }
 
     pub fn get_log(&self, item: u32) -> &[LoggedOperation<'a>] {

@@ -21,6 +21,7 @@ mod item_logs;
 mod item_rules;
 mod lower_bound;
 mod observation;
+mod repeated_requests;
 mod round_trips;
 mod run;
 mod sizes;

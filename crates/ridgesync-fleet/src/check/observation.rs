@@ -13,6 +13,8 @@ pub(super) struct Observation {
     pub board: u32,
     pub set_hash: u64,
     pub content_hash: u32,
+    /// Whether the counters count a repeated request more than once.
+    pub has_duplicate: bool,
     pub device: usize,
     pub at: f64,
     /// The items, if the read was recorded with them.

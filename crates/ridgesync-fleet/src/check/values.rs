@@ -68,6 +68,7 @@ impl<'a> ValueChecker<'a> {
         };
         let is_comparable = |board: usize| {
             !self.logs.written_off_boards.contains(board)
+                && !self.logs.repeated_boards.contains(board)
                 && self.logs.items_by_board[board].iter().all(is_stable)
         };
         let comparable_boards: Vec<bool> =

@@ -27,6 +27,7 @@ impl Host<'_> {
 
     /// Makes the next start find an empty disk that is enrolled as `id`.
     pub fn wipe_disk(&mut self, id: DeviceId) {
+        self.sent_requests.clear();
         (self.id, self.next_disk) = (id, Some((Disk::Wiped, self.replica.store().create_empty())));
     }
 
@@ -42,6 +43,7 @@ impl Host<'_> {
         self.recorder.record_restart(to_seconds(self.now), disk, &active, view.visible_cut());
         self.recorder.record_identity(to_seconds(self.now), self.id);
         self.record_pending(active);
+        self.recorded_cut = view.visible_cut().clone();
         if disk == Disk::Wiped && !self.is_archive() {
             let boards: Vec<_> =
                 self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();
@@ -49,6 +51,9 @@ impl Host<'_> {
         }
         self.ingest_deliveries(Vec::new());
         self.record_read();
+        if disk == Disk::Restored {
+            self.repeat_requests();
+        }
         Ok(())
     }
 

@@ -2,20 +2,23 @@
 
 mod disk;
 mod forks;
+mod retries;
 
 use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Change, Context, Delivery, DeviceId, Replica, ReplicaConfig, ReplicaError, Time, Tuning, View,
+    BoardId, Change, Context, Delivery, DeviceId, DotSet, Replica, ReplicaConfig, ReplicaError, Time, Tuning,
+    View,
 };
 
 pub use self::forks::ForkLog;
+use self::retries::SentRequest;
 use super::environment::{Environment, START_WALL_S};
 use super::store::SimulatedStore;
 use super::time::{Micros, SECOND, to_seconds};
 use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder, Traffic};
-use crate::scenario::{Operation, resolve_picks};
+use crate::scenario::{Operation, ResolvedOperation, resolve_picks};
 
 /// The interval of `Replica::maintain`, which runs at the device's next event.
 const MAINTENANCE_INTERVAL: Micros = 60 * SECOND;
@@ -47,6 +50,9 @@ pub struct Host<'a> {
     backup: Option<(DeviceId, SimulatedStore, BTreeSet<usize>)>,
     /// The disk that the next start finds, unless it is the current one.
     next_disk: Option<(Disk, SimulatedStore)>,
+    sent_requests: Vec<SentRequest<'a>>,
+    /// With a `retry_count`, the visible cut of the last recorded change or restart.
+    recorded_cut: DotSet,
     start_count: u64,
     read_count: usize,
     next_maintenance: Micros,
@@ -98,6 +104,8 @@ impl<'a> Host<'a> {
             replica_set: boards.iter().copied().collect(),
             backup: None,
             next_disk: None,
+            sent_requests: Vec::new(),
+            recorded_cut: DotSet::new(),
             start_count: 0,
             read_count: 0,
             next_maintenance: 0,
@@ -121,7 +129,7 @@ impl<'a> Host<'a> {
     }
 
     /// Commits the scenario's transaction with `event_index`.
-    pub fn commit_transaction(&mut self, event_index: usize, operations: &[Operation]) {
+    pub fn commit_transaction(&mut self, event_index: usize, operations: &'a [Operation]) {
         let (view, board_ids) = (self.replica.view(), &self.environment.board_ids);
         // A board that is not active gets a placeholder, so that the engine has to refuse the transaction.
         let list_task_ids = |board: usize| match view.get_board(board_ids[board]) {
@@ -129,19 +137,32 @@ impl<'a> Host<'a> {
             Err(_) => vec!["none"],
         };
         let resolved = resolve_picks(operations, list_task_ids);
-        let operations: Vec<_> = resolved.iter().map(|operation| operation.to_core(board_ids)).collect();
-        if operations.is_empty() {
+        if resolved.is_empty() {
             return;
         }
-        let commit = |replica: &mut SimulatedReplica, now| match replica.commit(&operations, None, now) {
+        if let Some((outcome, changes)) = self.send_request(event_index, &resolved) {
+            self.recorder.record_commit(to_seconds(self.now), event_index, &resolved, outcome.clone());
+            self.record_changes(changes);
+            if let Outcome::Accepted(dot) = outcome {
+                self.remember_request(event_index, resolved, dot);
+            }
+        }
+    }
+
+    /// Returns `None` if an injected fault prevents the commit.
+    fn send_request(
+        &mut self,
+        event_index: usize,
+        resolved: &[ResolvedOperation],
+    ) -> Option<(Outcome, Vec<Change>)> {
+        let operations =
+            Vec::from_iter(resolved.iter().map(|operation| operation.to_core(&self.environment.board_ids)));
+        let request_id = (self.environment.options.retry_count > 0).then(|| event_index.to_string());
+        self.write(|replica, now| match replica.commit(&operations, request_id.as_deref(), now) {
             Ok(dot) => Ok(Outcome::Accepted(dot)),
             Err(ReplicaError::Store(error)) => Err(error),
             Err(error) => Ok(Outcome::Refused(error.code().into())),
-        };
-        if let Some((outcome, changes)) = self.write(commit) {
-            self.recorder.record_commit(to_seconds(self.now), event_index, &resolved, outcome);
-            self.record_changes(changes);
-        }
+        })
     }
 
     /// Joins or leaves the board with index `board`.
@@ -260,9 +281,10 @@ impl<'a> Host<'a> {
         for change in &changes {
             let replaced = self.list_indexes(change.replaced_boards.iter());
             let removed = self.list_indexes(change.removed_boards.iter());
+            let transactions = self.list_entered_dots(change);
             self.recorder.record_change(
                 to_seconds(self.now),
-                &change.transactions,
+                &transactions,
                 &replaced,
                 &removed,
                 &change.cut,
