@@ -34,6 +34,9 @@ pub struct CampaignArguments {
     /// --relays-only, every seed also has faults and loses an archive's disk.
     #[arg(long, conflicts_with = "backlogs")]
     pub seasons: bool,
+    /// Let a restored device repeat this many of its latest requests.
+    #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
+    pub retry_count: usize,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
     /// take more than the one round trip that the checker allows. See journal/decisions/round-trip-check.md.
     #[arg(long)]
@@ -62,12 +65,13 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
                 true => report.ensure_no_late_delivery().map(|()| counts),
                 false => Ok(counts),
             };
-            match check_seed(seed, kind).and_then(check_deadlines) {
+            match check_seed(seed, kind, arguments.retry_count).and_then(check_deadlines) {
                 Ok(counts) => {
                     lock(&path_counts).iter_mut().zip(counts).for_each(|(sum, count)| *sum += count)
                 }
                 Err(error) => {
-                    let commands = format_commands(seed, kind);
+                    let commands =
+                        format!("{} --retries {}", format_commands(seed, kind), arguments.retry_count);
                     progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                     lock(&failed_seeds).push(seed);
                 }
@@ -88,10 +92,14 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
 }
 
 /// Plays and checks the scenario and the options that `seed` draws.
-pub(super) fn check_seed(seed: u64, kind: TinyKind) -> Result<(Report, PathCounts)> {
+pub(super) fn check_seed(seed: u64, kind: TinyKind, retry_count: usize) -> Result<(Report, PathCounts)> {
     let check = || {
         let scenario = generate_tiny_scenario(seed, kind);
-        let recording = record_simulation(&scenario, &draw_options(seed, kind), false)?;
+        let recording = record_simulation(
+            &scenario,
+            &SimulationOptions { retry_count, ..draw_options(seed, kind) },
+            false,
+        )?;
         let report = recording.check(&scenario)?;
         report.ensure_success().map(|()| (report, recording.path_counts))
     };

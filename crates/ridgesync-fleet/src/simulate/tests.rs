@@ -300,39 +300,48 @@ fn a_share_of_the_campaign_passes() {
     // Seed 11946 once left a stale tablet waiting for entries that were lost. In seed 20900, a full disk
     // once dropped the last copy of an entry on a joining board.
     for seed in (0..40).chain([11946, 20900]) {
-        campaign::check_seed(seed, TinyKind::Direct).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        campaign::check_seed(seed, TinyKind::Direct, 0)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+#[test]
+fn a_share_of_the_campaign_with_retries_passes() {
+    for seed in 0..40 {
+        campaign::check_seed(seed, TinyKind::Direct, 5)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 
 #[test]
 fn a_share_of_the_campaign_with_idle_days_passes() {
     for seed in 0..20 {
-        campaign::check_seed(seed, TinyKind::Seasons)
+        campaign::check_seed(seed, TinyKind::Seasons, 0)
             .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 
 #[test]
 fn a_pending_copy_passes_if_its_task_has_moved_to_a_board_that_is_not_stored() {
-    campaign::check_seed(500_133, TinyKind::Backlogs).unwrap();
+    campaign::check_seed(500_133, TinyKind::Backlogs, 0).unwrap();
 }
 
 #[test]
 fn a_rebuilt_tablet_does_not_show_the_empty_snapshots_of_a_rebuilt_archive() {
-    campaign::check_seed(500_089, TinyKind::RelaysOnly).unwrap();
+    campaign::check_seed(500_089, TinyKind::RelaysOnly, 0).unwrap();
 }
 
 #[test]
 fn the_second_archive_keeps_the_set_up_entry_if_the_first_is_wiped() {
     for seed in [500_006, 501_077] {
-        campaign::check_seed(seed, TinyKind::RelaysOnly)
+        campaign::check_seed(seed, TinyKind::RelaysOnly, 0)
             .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 
 #[test]
 fn a_pushed_entry_whose_causal_past_the_budget_refused_shows_in_the_same_meeting() {
-    let (report, _) = campaign::check_seed(214, TinyKind::Direct).unwrap();
+    let (report, _) = campaign::check_seed(214, TinyKind::Direct, 0).unwrap();
     report.ensure_no_late_delivery().unwrap();
 }
 
@@ -341,7 +350,7 @@ fn a_share_of_the_campaign_without_direct_meetings_passes() {
     let path_counts: Vec<PathCounts> = (0..24)
         .into_par_iter()
         .map(|seed| {
-            campaign::check_seed(seed, TinyKind::RelaysOnly)
+            campaign::check_seed(seed, TinyKind::RelaysOnly, 0)
                 .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
                 .1
         })
