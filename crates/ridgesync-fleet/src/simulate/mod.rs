@@ -83,7 +83,7 @@ pub struct SimulationOptions {
     /// Let --seed choose small values for the engine's thresholds, with which a small fleet takes every protocol path.
     #[arg(long)]
     pub random_tuning: bool,
-    /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests.
+    /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests. It needs an archive.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
     /// Let devices send no status reports. The difference in traffic is what the reports cost.
