@@ -1,10 +1,10 @@
 # Repeated requests
 
-A duplicate was undone by new writes, which conflicted in turn.
+A duplicate was undone by new writes, which conflicted in turn. Release 0.6.0 [excludes it](../decisions/repeated-requests.md), which also fixes the cases that these entries leave open.
 
 ## ambiguous-retry-stays
 
-**Open: a retry stays after a slow clock, on another item, or on a namesake of 0.3.0.**
+**A retry stays after a slow clock, on another item, or on a namesake of 0.3.0.**
 
 **Found by** a fixer of retries, in the [conditions for undoing one](retries.md#retry-beats-unseen-edits).
 
@@ -76,7 +76,7 @@ For that reason the stamps of the operations cannot replace that of the entry.
 
 ## first-commit-counts-as-retry
 
-**Open: a first commit or an own create can count as a retry.**
+**A first commit or an own create can count as a retry.**
 
 **Found by** an independent model tester of the fixes of retries.
 
@@ -212,7 +212,7 @@ What no fix can give: until the first entry returns, the retry has a new id and 
 
 ## retried-replacement-loses-edits
 
-**Open: a retried delete and create of one id destroys the live item.**
+**A retried delete and create of one id destroys the live item.**
 
 **Found by** an independent model tester of retries.
 
@@ -351,7 +351,7 @@ A first version cancelled only the additions that copies share. In a random hist
 
 ## second-restore-compensates-twice
 
-**Open: after a second restore, a repeated draw can count zero times for a while.**
+**After a second restore, a repeated draw can count zero times for a while.**
 
 **Found by** a fixer's run of an independent checker of the record of requests, with 20 restores.
 

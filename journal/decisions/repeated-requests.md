@@ -51,8 +51,15 @@ requests that a crew mate's edits had followed changed the boards in 12 of 25 hi
 | Edits and moves follow the retries; each task has the latest writes of the first commits | 9,000 | 2: an archive repairs once more after a restart |
 | The same with equal stamps and wrong clocks | 9,000 | 0 |
 
+Those runs had no gateway, uplink or expiry yet. With them, 1,500 seeds of each test passed. Of 16 broken variants of the rule, those tests caught 10, and directed tests were added for
+four more. None catches a void address or a stated count that stays.
+
+The simulator's `--retries 5` passes 150 seeds each of the plain campaign and of `--seasons`. With `--relays-only`, seed 143 of 150 leaves three stale tablets without a rebase. Two of them
+exclude the right copies, and both couriers are still joining a board, so it may be a stall of relays. Its cause was not found.
+
 ## Left
 
 - With a wrong clock and no proof, the later copy can count. Both orders leave equal entries.
 - A tablet without the history of the affected boards shows a duplicate until a peer has snapshots without it. Release 0.5.0 corrected a draw sooner.
+  If every archive is gone for good, that never happens. The simulator's fleets without an archive are in that state, since their tablets start from snapshots, so they repeat no request.
 - If the retry reaches an archive before the first commit, each tablet that has only the retry in its cut gets its next catch-up without a state transfer.
