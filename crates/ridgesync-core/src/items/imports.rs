@@ -63,9 +63,11 @@ impl Slot {
         data
     }
 
-    /// The stamp of the winning create, move or delete. That of an import is replaced by its wall time.
+    /// The stamp of the winning create, move or delete. That of an import is replaced by its wall time, and a task that
+    /// release 0.5 has separated from another counts as arriving then.
     pub(super) fn get_arrival_stamp(&self) -> Option<Stamp> {
-        self.parse().location().map(|key| key.stamp.resolve_import_time())
+        let separation = self.find_former_birth().map(|(stamp, _)| stamp);
+        self.parse().location().map(|key| key.stamp.resolve_import_time()).max(separation)
     }
 }
 

@@ -129,7 +129,7 @@ fn push_causes(
     let mut positions_by_index = HashMap::<_, Vec<_>>::new();
     for (position, (operation, slot)) in operations.iter().enumerate() {
         let id = operation.target().1;
-        let key_id = id.strip_suffix(&slot.1.format_suffix()).unwrap_or(id);
+        let key_id = id.rsplit_once('~').map_or(id, |(stem, _)| stem);
         if let Some(&index) = [id, key_id].iter().find_map(|id| indexes_by_slot.get(&(id.as_bytes(), *slot)))
         {
             positions_by_index.entry(index).or_default().push(position);

@@ -195,7 +195,11 @@ fn find_shown_id(view: &View, board: BoardId, operation: &SliceOperation<'_>) ->
         .facts
         .map_or_else(|| is_id_ambiguous(view, board, operation.key()), |facts| facts.has_suffix);
     let id = copy_text(operation.item);
-    if has_suffix { id + &operation.birth.format_suffix() } else { id }
+    let format_suffix = || {
+        let slot = view.boards().get(&board).and_then(|slots| slots.get_slot_by_key(operation.key()));
+        slot.map_or_else(|| operation.birth.format_suffix(), |slot| slot.format_suffix())
+    };
+    if has_suffix { id + &format_suffix() } else { id }
 }
 
 /// Whether `board` does not show the item `key` under its id, and can have had it together with another item of that id. Items
