@@ -218,7 +218,7 @@ impl State {
         let shown = self.boards.range(boards).filter(|(board, _)| !self.hidden.contains(**board));
         shown.flat_map(move |(&board, slots)| {
             let mut conflicts = list_current_conflicts(&self.boards, board);
-            if self.get_label(board).has_edits_after_close {
+            if self.closings.get_closing(board).has_edits_after_close {
                 conflicts.extend(slots.list_edits_after_close());
                 conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
             }

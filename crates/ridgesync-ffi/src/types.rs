@@ -222,6 +222,9 @@ pub struct PendingTask {
     pub fields: Fields,
     pub missing_fields: Vec<String>,
     pub waiting_for: Vec<BoardId>,
+    /// Empty, unless this is a supply that lacks an expired value.
+    #[uniffi(default)]
+    pub counters: Counters,
 }
 
 /// One atomic snapshot.

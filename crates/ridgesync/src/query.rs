@@ -127,8 +127,11 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
             && is_found(slot, missing_fields, query, &mut search)
     };
     let needs_all = query.sort.is_some() || query.descending || query.include_count;
-    let has_pending = query.after.is_none() && offset == 0 && query.kind != Some(ItemKind::Supply);
+    let has_pending = query.after.is_none() && offset == 0;
     let pending: BTreeMap<_, _> = (state.pending_tasks().take_while(|_| has_pending))
+        .filter(|(_, task)| {
+            query.kind.is_none_or(|kind| (kind == ItemKind::Task) == task.counters.is_empty())
+        })
         .filter(|(id, task)| {
             state.get_slot(id.as_bytes()).is_some_and(|slot| is_selected(slot, &task.missing_fields))
         })

@@ -65,6 +65,9 @@ pub enum RequestOutcome {
 pub struct PendingTask {
     /// The fields whose latest values are here.
     fields: BTreeMap<String, Value>,
+    /// The counters of a supply that lacks an expired value. Absent for a task.
+    #[schema(required = false)]
+    counters: BTreeMap<String, i64>,
     /// The names of the other fields.
     missing_fields: Vec<String>,
     /// The boards that concurrent moves took those values to.

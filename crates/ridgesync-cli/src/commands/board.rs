@@ -274,8 +274,9 @@ fn list_source_boards(tasks: &BTreeMap<String, PendingTask>) -> impl Iterator<It
 fn format_pending_tasks(directory: &Directory, tasks: &BTreeMap<String, PendingTask>) -> Option<String> {
     let rows = tasks.iter().map(|(id, task)| {
         let sources: Vec<_> = task.waiting_for.iter().map(|&board| directory.get_name(board)).collect();
-        let fields: Vec<_> =
-            task.fields.iter().map(|(name, value)| format!("{name}={}", format_value(value))).collect();
+        let fields = task.fields.iter().map(|(name, value)| format!("{name}={}", format_value(value)));
+        let fields =
+            Vec::from_iter(task.counters.iter().map(|(name, count)| format!("{name}={count}")).chain(fields));
         let missing = if task.missing_fields.is_empty() {
             "its board".to_owned()
         } else {

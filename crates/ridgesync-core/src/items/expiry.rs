@@ -2,7 +2,6 @@
 //!
 //! An archive lists them as absent, with their own stamps, in an ordinary [`Effect::Repair`]. So every conflict has the
 //! winner that it would have had, and `restoration` brings a value back from the log if a late move or create needs it.
-//! A supply cannot be pending, so its values become tombstones with their stamps instead.
 //! No slot is ever removed: its keys and stamps are what a device needs to merge an operation of any age.
 
 use smallvec::SmallVec;
@@ -67,7 +66,7 @@ impl<'a> Content<'a> {
 }
 
 impl SlotData<'_> {
-    /// Whether this is a supply with a tombstone of an expiry. No other tombstone of a supply has an arrival.
+    /// Whether this is a supply with a tombstone of an expiry by release 0.5.0. No other tombstone of a supply has an arrival.
     pub(super) fn has_expired_supply_field(&self) -> bool {
         matches!(self.birth, Birth::Supply { .. })
             && self
@@ -97,13 +96,12 @@ impl Slot {
         let values = data.content.fields.iter().filter(|field| field.value != ValueRef::Null);
         values.clone().map(|field| field.stamp).max().filter(|latest| *latest < horizon)?;
         let mut content = Content { created: data.content.created, ..Content::default() };
-        let value = matches!(data.birth, Birth::Supply { .. }).then_some(ValueRef::Null);
         for field in values {
             content.push(Register {
                 name: field.name,
                 stamp: field.stamp,
                 address: field.to_expired_address(delete.stamp),
-                value,
+                value: None,
             });
         }
         Some(SliceOperation {

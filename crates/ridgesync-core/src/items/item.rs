@@ -35,11 +35,15 @@ impl Item {
 }
 
 /// A task that is on a board, but withheld from its items until a conflict is repaired: concurrent moves took its latest
-/// values or another copy to other boards. The task can still be set, moved and deleted.
+/// values or another copy to other boards. The task can still be set, moved and deleted. A supply is pending while it
+/// lacks an expired value.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PendingTask {
     /// The fields whose latest values are here.
     pub fields: BTreeMap<String, Value>,
+    /// Empty for a task.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub counters: BTreeMap<String, i64>,
     /// The names of the other fields, ascending. It is empty if only the task's board is in doubt.
     pub missing_fields: Vec<String>,
     /// The boards that have those values, or a later move or delete of the task, ascending. No board has an expired value.
@@ -222,10 +226,11 @@ impl SlotData<'_> {
             _ => (!is_version_marker(field.name)).then(|| to_str(field.name).to_owned()),
         };
         let missing_fields: BTreeSet<String> = absent.iter().filter_map(get_field_name).collect();
-        let mut fields = self.to_item().fields;
+        let Item { mut fields, counters, .. } = self.to_item();
         fields.retain(|name, _| !missing_fields.contains(name));
         PendingTask {
             fields,
+            counters,
             missing_fields: missing_fields.into_iter().collect(),
             waiting_for: boards.into_iter().filter(|&board| board != EXPIRED_BOARD).collect(),
         }

@@ -79,10 +79,6 @@ impl Closings {
 }
 
 impl State {
-    pub fn get_label(&self, board: BoardId) -> Closing {
-        self.closings.get_closing(board)
-    }
-
     /// Gives the boards `join` the rule of a join without `keep_closed`.
     pub(super) fn set_default_keep_rules(&mut self, join: &BoardSet) {
         for board in join.iter() {

@@ -89,8 +89,6 @@ pub(crate) enum Event {
     BoardsSaved(BoardSet),
     /// Each label replaces that of its board.
     BoardsLabeled(Vec<(BoardId, Label)>),
-    /// A write-off may concern the label updates that have no dot.
-    UnprovenUpdatesRemoved,
     ClosingChanged(BoardId, Closing),
     /// `None` removes the report.
     ReportStored(DeviceId, Option<Box<StoredReport>>),
@@ -246,7 +244,6 @@ impl State {
             ReportStored(device, Some(stored)) => drop(self.reports.insert(device, *stored)),
             ReportStored(device, None) => drop(self.reports.remove(&device)),
             BoardsLabeled(labels) => self.set_labels(labels),
-            UnprovenUpdatesRemoved => self.remove_unproven_updates(),
             ClosingChanged(board, closing) => self.closings.set_closing(board, closing),
             ReplicaSetChanged { join, leave } => {
                 self.added.has_counted_foreign_bytes = false;

@@ -78,7 +78,12 @@ fn assert_pending(
     source: BoardId,
 ) {
     let fields = fields.iter().map(|&(name, value)| (name.into(), value.into())).collect();
-    let expected = PendingTask { fields, missing_fields: vec!["a".into()], waiting_for: vec![source] };
+    let expected = PendingTask {
+        counters: Default::default(),
+        fields,
+        missing_fields: vec!["a".into()],
+        waiting_for: vec![source],
+    };
     let state = &network.devices[device].boards[&board];
     assert_eq!(state.pending_tasks().collect::<Vec<_>>(), [(id, expected)]);
     assert_eq!(state.get_item(board, id), None);
@@ -365,8 +370,12 @@ fn a_losing_copy_is_pending_while_the_winner_is_on_a_board_that_is_not_stored() 
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(0, &[move_task(Y, "t", Z)]);
     network.deliver(2, 3);
-    let expected =
-        PendingTask { fields: [("a".into(), 1.into())].into(), missing_fields: vec![], waiting_for: vec![Y] };
+    let expected = PendingTask {
+        counters: Default::default(),
+        fields: [("a".into(), 1.into())].into(),
+        missing_fields: vec![],
+        waiting_for: vec![Y],
+    };
     assert_eq!(network.devices[2].boards[&W].pending_tasks().collect::<Vec<_>>(), [("t", expected)]);
     network.commit(2, &[move_task(W, "t", Y)]);
     assert!(network.devices[2].boards[&Y].get_item(Y, "t").is_some());

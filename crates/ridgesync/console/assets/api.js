@@ -14,7 +14,7 @@
 /** @typedef {{identity: string, version: string}} ItemTags */
 /** @typedef {{id: string, fields: Fields, counters: Record<string, number | bigint>, tags: ItemTags}} Item */
 /** @typedef {Item & {board: string, missing_fields: string[]}} ItemLocation */
-/** @typedef {{fields: Fields, missing_fields: string[], waiting_for: string[], tags: ItemTags}} PendingTask */
+/** @typedef {{fields: Fields, counters?: Item["counters"], missing_fields: string[], waiting_for: string[], tags: ItemTags}} PendingTask */
 /** @typedef {{items: Item[], next: string | null, total_count: number, pending?: Record<string, PendingTask>}} ItemPage */
 /** @typedef {{name: string, is_counter: boolean, item_count: number, values: Value[]}} FieldSummary */
 /**

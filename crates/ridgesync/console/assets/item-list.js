@@ -40,7 +40,7 @@ export class ItemList {
   async loadPage(board, query) {
     const range = { kind: this.#kind, offset: this.pageIndex * PAGE_SIZE, limit: PAGE_SIZE, include_count: true };
     const page = await listItems(board.id, { ...query, ...range });
-    const pendingTasks = Object.entries((this.#kind === "task" && page.pending) || {});
+    const pendingTasks = Object.entries(page.pending ?? {});
     const getBoardName = await loadBoardNames(pendingTasks.flatMap(([, task]) => task.waiting_for));
     const rows = [
       ...pendingTasks.map(([id, task]) => createPendingRow(board, id, task, getBoardName)),
@@ -95,7 +95,7 @@ function createPendingRow(board, id, task, getBoardName) {
     : `Pending: this task may have been moved or deleted on ${sources.join(", ")}.`;
   return createItemRow(
     board,
-    { id, fields: task.fields, counters: {}, tags: task.tags },
+    { id, fields: task.fields, counters: task.counters ?? {}, tags: task.tags },
     createParagraph(note, "message warning"),
   );
 }

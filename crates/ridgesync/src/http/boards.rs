@@ -171,7 +171,7 @@ pub(super) async fn locate_item(
 fn read_item(state: &BoardState, board: BoardId, id: &str) -> ApiResult<(Item, PendingTask)> {
     let find_pending = || {
         let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
-        Some((Item { fields: task.fields.clone(), ..Item::default() }, task))
+        Some((Item { fields: task.fields.clone(), counters: task.counters.clone(), ..Item::default() }, task))
     };
     let shown = state.get_item(board, id).map(|item| (item, PendingTask::default()));
     shown.or_else(find_pending).ok_or_else(|| build_not_found_error(board, id))
