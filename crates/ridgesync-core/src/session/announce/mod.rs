@@ -298,9 +298,13 @@ impl Announce {
         let steps = (state.volatile.step_count != previous.step_count
             && state.volatile.step_count != self.known_step_count)
             .then(|| if is_ahead() { Urgency::Boards } else { Urgency::Relay });
-        // An archive's updates are names, which a gateway serves. A tablet's are snapshots and state transfers too.
-        let update_urgency =
-            if state.is_archive && !peer.is_gateway { Urgency::Relay } else { Urgency::Boards };
+        // An archive's updates are names, which a gateway serves even before it has boards.
+        // A tablet's are snapshots and state transfers too.
+        let update_urgency = if state.is_archive && !(peer.is_gateway || peer.active.is_empty()) {
+            Urgency::Relay
+        } else {
+            Urgency::Boards
+        };
         let updates = (state.volatile.update_count != previous.update_count).then_some(update_urgency);
         let has_archived = *state.archived != previous.archived
             && !state.archived.is_subset(&self.collect_peer_archived(peer));
