@@ -68,10 +68,13 @@ fn holders_confirms_a_tablet_only_after_its_report_has_arrived() {
     camp.engine.sync_with(&camp.gateway);
     assert_eq!(
         camp.archive.run_json(&command),
-        json!({"shown": [], "unconfirmed": ["engine-12", "hotshots"]})
+        json!({"shown": [], "unconfirmed": ["engine-12", "hotshots"], "tasks": [], "is_complete": true})
     );
     camp.use_uplink();
-    assert_eq!(camp.archive.run_json(&command), json!({"shown": ["engine-12"], "unconfirmed": ["hotshots"]}));
+    assert_eq!(
+        camp.archive.run_json(&command),
+        json!({"shown": ["engine-12"], "unconfirmed": ["hotshots"], "tasks": [], "is_complete": true})
+    );
     let text = camp.archive.run(&command);
     let rows: Vec<_> =
         text.lines().skip(1).map(|line| Vec::from_iter(line.split_whitespace()).join(" ")).collect();

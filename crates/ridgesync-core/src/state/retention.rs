@@ -7,8 +7,8 @@ use crate::Cut;
 const MIN_FREE_DISK_BYTES: u64 = 1 << 30;
 const FREE_DISK_DIVISOR: u64 = 10;
 
-/// The most retention checkpoints that are older than the retention period. Each is as large as a cut.
-const MAX_AGED_CHECKPOINT_COUNT: usize = 16;
+/// The most retention checkpoints that are older than the retention period. A cut's size grows with its age.
+const MAX_AGED_CHECKPOINT_COUNT: usize = 12;
 
 /// A host's measurement of its store and file system.
 #[derive(Clone, Copy, Debug)]
@@ -73,13 +73,9 @@ impl State {
         latest.map_or(self.expired.clone(), |(_, cut)| cut.join(&self.expired))
     }
 
-    /// Removes the aged checkpoints above their limit, each time the one whose neighbors differ least.
+    /// Removes the oldest of the aged checkpoints above their limit. Their history is evicted with that of the next.
     pub fn thin_aged_checkpoints(&mut self, wall_s: u64) {
-        for aged_count in (MAX_AGED_CHECKPOINT_COUNT + 1..=self.count_aged_checkpoints(wall_s)).rev() {
-            let cuts = self.retention_checkpoints[..aged_count].iter().map(|(_, cut)| cut);
-            let sizes = Vec::from_iter([&self.expired].into_iter().chain(cuts).map(|cut| cut.count_dots()));
-            let index = (0..aged_count - 1).min_by_key(|&index| sizes[index + 2].abs_diff(sizes[index]));
-            self.retention_checkpoints.remove(index.unwrap_or(0));
-        }
+        let excess_count = self.count_aged_checkpoints(wall_s).saturating_sub(MAX_AGED_CHECKPOINT_COUNT);
+        self.retention_checkpoints.drain(..excess_count);
     }
 }
