@@ -16,7 +16,7 @@ use std::sync::Once;
 use actions::{Action, Plan, Trigger};
 use fleet::Fleet;
 
-const DEFAULT_TRIGGERS: &str = "ReusedIds,Transfers,Labels,WriteOffs,Retries,LostMoves";
+const DEFAULT_TRIGGERS: &str = "Retries,Clocks,WriteOffs,Labels,Imports,ReusedIds,LostMoves,Transfers";
 
 thread_local! {
     static IS_PANIC_EXPECTED: Cell<bool> = const { Cell::new(false) };
