@@ -3,7 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use crate::items::{Birth, BoardUpdate, Effect, SliceOperation, ValueRef, parse_slice, strip_suffix};
+use crate::items::{
+    Birth, BoardUpdate, Effect, SliceOperation, ValueRef, is_counter_marker, parse_slice, strip_suffix,
+};
 use crate::{BoardId, EntryRef, Stamp};
 
 /// A part of a request that does not depend on the state in which it is committed.
@@ -73,5 +75,7 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
         arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
         arguments.extend(deltas.iter().map(|delta| Argument::Addition(board, delta.name, delta.value)));
     }
+    // An `add` writes a marker only if the counter does not exist yet.
+    arguments.retain(|argument| !matches!(argument, Argument::Field(name, _) if is_counter_marker(name)));
     arguments
 }

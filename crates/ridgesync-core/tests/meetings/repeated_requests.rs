@@ -100,6 +100,22 @@ fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
 }
 
 #[test]
+fn a_retried_addition_that_began_its_counter_counts_once() {
+    let (mut fleet, backup) = create_fleet();
+    let board = fleet.boards[&'X'];
+    let request = json!([{"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 3}]);
+    let first = commit_request(&mut fleet, TABLET, &request, "request");
+    fleet.meet_all();
+    restore_from_snapshots(&mut fleet, &backup);
+    assert_ne!(commit_request(&mut fleet, TABLET, &request, "request"), first);
+    fleet.meet_all();
+    for replica in &fleet.replicas {
+        let supply = replica.view().get_board(board).unwrap().get_item(board, "supply").unwrap();
+        assert_eq!(supply.counters["count"], 3);
+    }
+}
+
+#[test]
 fn a_rebuild_without_the_latest_edit_in_its_log_shows_no_earlier_one() {
     let (mut fleet, backup) = create_fleet();
     for (index, (device, status)) in
