@@ -198,3 +198,20 @@ async fn bytes_per_link_outlast_a_restart_and_a_quota_stops_only_relay_data() {
     let report = tablet.sync_with_options(&get_address(&archive), options, drop).await.unwrap();
     assert!(report.bytes_received > 20_000, "the next day's quota must allow relay data: {report:?}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_meeting_at_the_address_of_a_metered_live_peer_is_an_uplink_on_both_sides() {
+    for metered in [false, true] {
+        let fleet = Fleet::new();
+        let (dialer, listener) = (fleet.start("dialer").await, fleet.start("listener").await);
+        let address = get_address(&listener);
+        dialer.add_peer(PeerConfig { metered, ..PeerConfig::new(&address) }).unwrap();
+        let options = SyncOptions { relay: false, live: true, ..SyncOptions::default() };
+        assert!(dialer.sync_with_options(&address, options, drop).await.unwrap().complete);
+        let sessions = [dialer.list_sessions(), listener.list_sessions()].concat();
+        for kind in [ridgesync::SessionKind::Sync, ridgesync::SessionKind::Accepted] {
+            assert!(sessions.iter().any(|session| session.kind == kind), "{sessions:?}");
+        }
+        assert!(sessions.iter().all(|session| session.is_uplink == metered), "{sessions:?}");
+    }
+}
