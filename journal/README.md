@@ -114,7 +114,7 @@ Ids such as K1 are those of the review of 0.4.0.
 | [Items and their identity](bugs/items.md) | 55 |
 | [Joins and snapshots](bugs/joins.md) | 49 |
 | [Board names and closed boards](bugs/names.md) | 17 |
-| [Repeated requests](bugs/retries.md) | 28 |
+| [Repeated requests](bugs/retries.md) | 30 |
 | [Sessions, links and relays](bugs/sessions.md) | 65 |
 | [Disks and recovery](bugs/storage.md) | 78 |
 | [Write-offs](bugs/write-offs.md) | 35 |

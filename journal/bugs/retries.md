@@ -493,3 +493,35 @@ The archive reads only the latest versions of a field, once, and shares the walk
 **Test.** `write_back_undoes_half_of_retry`, `retried_move_of_edited_task_stays`, and 300 random histories in `tests/meetings/repeated_requests.rs`.
 
 **Cost.** Not measured.
+
+## counter-marker-hides-retry
+
+**A repeated addition that had begun its counter counted twice.**
+
+**Found by** `random_histories`, in 5 of 1,500 seeds with wrong clocks, before any release had it.
+
+**How it showed.** The tablet had the first commit from a snapshot when it repeated the request. No device excluded the retry.
+
+**Cause.** An `add` writes a marker field if the counter does not exist. Only the first copy had it, so the copies looked like two requests.
+
+**Fix.** The comparison ignores that marker.
+
+**Test.** `a_retried_addition_that_began_its_counter_counts_once`.
+
+**Cost.** None.
+
+## moved-task-of-retried-replacement-is-doubled
+
+**A task that a retry has created stays beside that of the first commit once it is moved.**
+
+**Found by** the review of void copies. In this history 0.5.0 kept the whole retry, and showed one task.
+
+**How it showed.** A restored tablet repeated a request that deletes a task and creates it again, and then moved the task. Both boards showed one.
+
+**Cause.** Each copy creates another item. The move counts, and names the item of the void copy.
+
+**Fix.** None, and no code was tried. Operations could be redirected to the item of the first commit. But another create can have the birth of the void one, and a trimmed entry does not say which its author saw.
+
+**Test.** `moved_task_of_retried_replacement_is_doubled`, an expected failure.
+
+**Cost.** None.
