@@ -184,10 +184,14 @@ impl Network {
     /// Whether `device` shows what its entries give when they are applied one by one, in the order of the log.
     pub fn is_deterministic(&self, device: usize) -> bool {
         let Device { boards, applied, is_provisional, is_released, .. } = &self.devices[device];
+        let get_entry = |&index: &usize| {
+            let entry = self.log[index].clone();
+            LoggedEntry { translated: entry.translated.filter(|_| !is_released), ..entry }
+        };
+        let entries = Vec::from_iter(applied.iter().map(get_entry));
         *is_provisional
-            || *is_released
             || boards.iter().all(|(&board, state)| {
-                let expected = replay_entries(applied.iter().map(|&index| &self.log[index]), board);
+                let expected = replay_entries(&entries, board);
                 state.items(board).eq(expected.items(board))
                     && state.pending_tasks().eq(expected.pending_tasks())
             })

@@ -161,6 +161,11 @@ async fn assert_conflicts(node: &Node, expected: &Conflicts) {
         assert!(node.view().boards().values().any(|board| board.due_items().any(|id| id == "task-10")));
         expected.retain(|conflict| conflict["item"] != "task-10");
     }
+    // Release 0.5.0 kept listing the merge of two tasks that it had separated. Only a provisional slot still does.
+    let view = node.view();
+    if !view.boards().iter().any(|(board, slots)| slots.slots().any(|slot| slot.is_provisional(*board))) {
+        expected.retain(|conflict| conflict.get("original") != Some(&conflict["item"]));
+    }
     assert_eq!(conflicts.len(), expected.len(), "{name} lists {conflicts:?}, expected {expected:?}");
     // Later releases add fields, such as `id`.
     for (conflict, expected) in conflicts.iter().zip(expected) {
