@@ -156,6 +156,11 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         }
     }
 
+    /// Whether the author, who has the key of `event`, has it from there. Without a shared slot it has no other source.
+    pub fn has_seen(&self, event: &BoardEvent) -> bool {
+        !self.items[&event.item].has_shared_slot || self.past.contains(event.entry)
+    }
+
     /// Whether the last create, move or delete on `board` has brought an item there.
     pub fn shows_item(&self, board: BoardId) -> bool {
         let mut events = self.list_events(board).filter(|event| event.kind != EventKind::Sighting);
@@ -218,7 +223,12 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
     fn count_initial_values(&self, item: ItemId, content: &Content<'a>) -> usize {
         let history = &self.items[&item];
         let fields = content.fields.iter().filter(|field| !is_identity_marker(field.name));
-        fields.filter(|field| history.has_create(field.stamp) && history.has_version(field)).count()
+        let is_initial = |field: &&StampedField<'a>| {
+            self.list_owners(field).any(|&(owner, entry)| {
+                owner == item && history.is_created_by(field.stamp, entry) && self.past.contains(entry)
+            })
+        };
+        fields.filter(is_initial).count()
     }
 
     /// The last of `items` that has had all values of `content`, or else the most of its initial ones.

@@ -284,7 +284,8 @@ impl<'a> Namesakes<'a, '_, '_> {
         let events = boards
             .chain(repairs.iter().map(|(board, _)| *board))
             .flat_map(|board| self.attribution.list_events(board));
-        let items = BTreeSet::from_iter(events.filter(is_match).map(|event| event.item));
+        let seen = events.filter(is_match).filter(|event| self.attribution.has_seen(event));
+        let items = BTreeSet::from_iter(seen.map(|event| event.item));
         // The keys of two tasks can be equal.
         let count_keys = |item: &ItemId| {
             let history = self.attribution.get_history(*item).filter(|_| items.len() > 1);

@@ -99,6 +99,11 @@ impl<'a> TaskHistory<'a> {
         self.created.contains_key(&stamp)
     }
 
+    /// Whether `entry` has its create with `stamp`.
+    pub fn is_created_by(&self, stamp: Stamp, entry: EntryId) -> bool {
+        self.created.get(&stamp).is_some_and(|sources| sources.contains(&entry))
+    }
+
     /// The stamp of its only create, or of the latest in `past`. It is 0 if a write-off has removed that.
     pub fn find_created(&self, past: &CausalPast<'_, '_>) -> Stamp {
         let latest =
