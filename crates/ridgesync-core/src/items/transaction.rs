@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLimits};
+use super::reserved_names::Target;
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, OperationFacts, SliceOperation,
@@ -354,8 +355,12 @@ impl<'a> Transaction<'a> {
             } else {
                 Stamp::ZERO
             };
+            let is_overwritten = |name| match Target::parse(name) {
+                Some(Target::Field(name)) => item.draft.writes(name),
+                _ => item.draft.writes(name),
+            };
             let fields =
-                data.content.registers(source).filter(|field| !is_staying || item.draft.writes(field.name));
+                data.content.registers(source).filter(|field| !is_staying || is_overwritten(field.name));
             // A board orders the departures of all tasks with one id by their stamps.
             let namesakes = self.boards[&source].slots_with_id(data.id).filter(|_| !is_staying);
             let keys = namesakes.flat_map(|slot| slot.parse().locations).map(|key| key.stamp);

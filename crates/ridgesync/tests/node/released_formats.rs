@@ -193,9 +193,13 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 let has_separated_task = (node.view().boards().values().flat_map(|board| board.slots()))
                     .any(|slot| slot.format_suffix() != slot.key().birth.format_suffix());
                 for (key, value) in &expected.status {
-                    // Translation drops the repairs that had separated two tasks, so an archive can need new ones.
-                    if key == "repair_count" && node.info().is_archive && has_separated_task {
-                        assert!(status[key].as_u64() >= value.as_u64(), "{key} of {name}");
+                    // Translation drops the repairs that had separated two tasks, so the archive writes a new one.
+                    let counts_repair =
+                        ["repair_count", "unarchived_count", "unforwarded_count", "undelivered_count"]
+                            .contains(&key.as_str());
+                    if counts_repair && node.info().is_archive && has_separated_task {
+                        let added_count = status[key].as_i64().unwrap() - value.as_i64().unwrap();
+                        assert!((0..=1).contains(&added_count), "{key} of {name} has grown by {added_count}");
                     } else {
                         assert_eq!(&status[key], value, "{key} of {name}");
                     }
