@@ -49,8 +49,9 @@ A span of 30 days was not measured.
 Every eviction used to recount the whole log. Trimming to the neighborhood reads only the entries that it trims. It must not raise `relay_floor`, or the later stage
 would take those cuts as done, so `trimmed_cut` keeps the whole entries from being downloaded again.
 
-The first version kept 16 aged checkpoints, spread evenly over the season. A cut is stored against the writer table, so an old one is larger, and the state of
-`the_state_on_day_120_is_as_large_as_on_day_20` grew from 8,685 to 27,385 bytes. Only the latest 12 are kept now, so history beyond about 15 days is evicted as one part.
+Without expiry, the state of `the_state_on_day_120_is_as_large_as_on_day_20` grew from 8,685 to 27,385 bytes. The first guess was the 16 aged checkpoints, which were
+spread over the season. Keeping only the latest 12 changed nothing, but is simpler and stays: history beyond about 15 days is evicted as one part. Expiry had also
+removed the old known cuts, which are now removed when they age.
 
 Three weaknesses remain:
 
