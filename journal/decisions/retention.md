@@ -49,9 +49,9 @@ A span of 30 days was not measured.
 Every eviction used to recount the whole log. Trimming to the neighborhood reads only the entries that it trims. It must not raise `relay_floor`, or the later stage
 would take those cuts as done, so `trimmed_cut` keeps the whole entries from being downloaded again.
 
-Without expiry, the state of `the_state_on_day_120_is_as_large_as_on_day_20` grew from 8,685 to 27,385 bytes. The first guess was the 16 aged checkpoints, which were
-spread over the season. Keeping only the latest 12 changed nothing, but is simpler and stays: history beyond about 15 days is evicted as one part. Expiry had also
-removed the old known cuts, which are now removed when they age.
+Without expiry, the state of `the_state_on_day_120_is_as_large_as_on_day_20` grew from 8,685 to 27,385 bytes. Two guesses changed nothing: fewer aged checkpoints,
+and removing aged known cuts. A dump showed all 120 checkpoints. They were thinned outside an event, so each restart replayed them, which expiry's save points had hidden.
+The event now keeps the latest 22, so history beyond about 15 days is evicted as one part.
 
 Three weaknesses remain:
 

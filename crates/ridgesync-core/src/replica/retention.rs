@@ -20,7 +20,6 @@ impl<S: Store> Replica<S> {
 
     pub(super) fn update_retention_checkpoints(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let (state, retention_s) = (&mut self.state, self.config.retention_s);
-        state.thin_aged_checkpoints(wall_s);
         let date_s = state.get_checkpoint_date_s(wall_s);
         state.retention_checkpoints.retain(|(set_s, _)| *set_s <= date_s.saturating_add(retention_s));
         let is_recent =

@@ -7,9 +7,6 @@ use crate::Cut;
 const MIN_FREE_DISK_BYTES: u64 = 1 << 30;
 const FREE_DISK_DIVISOR: u64 = 10;
 
-/// The most retention checkpoints that are older than the retention period. Each is as large as a cut.
-const MAX_AGED_CHECKPOINT_COUNT: usize = 12;
-
 /// A host's measurement of its store and file system.
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
@@ -71,14 +68,5 @@ impl State {
     pub fn find_aged_cut(&self, wall_s: u64) -> Cut {
         let latest = self.retention_checkpoints[..self.count_aged_checkpoints(wall_s)].last();
         latest.map_or(self.expired.clone(), |(_, cut)| cut.join(&self.expired))
-    }
-
-    /// Removes the aged known cuts, and the oldest aged checkpoints above their limit. The history of those is evicted with
-    /// that of the next.
-    pub fn thin_aged_checkpoints(&mut self, wall_s: u64) {
-        let excess_count = self.count_aged_checkpoints(wall_s).saturating_sub(MAX_AGED_CHECKPOINT_COUNT);
-        self.retention_checkpoints.drain(..excess_count);
-        let aged_cut = self.find_aged_cut(wall_s);
-        self.known_cuts.retain(|known| aged_cut.is_empty() || !known.cut.is_subset(&aged_cut));
     }
 }

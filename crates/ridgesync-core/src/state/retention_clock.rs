@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Age, State};
 
+/// Each retention checkpoint is as large as a cut. The history of a removed one is evicted with that of the next.
+const MAX_CHECKPOINT_COUNT: usize = 22;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RetentionClock {
     /// The latest archive time that has arrived. Unlike an [`Age`], it is not limited to the wall time.
@@ -60,6 +63,8 @@ impl State {
     }
 
     pub(super) fn set_retention_checkpoint(&mut self, wall_s: u64) {
+        let excess_count = (self.retention_checkpoints.len() + 1).saturating_sub(MAX_CHECKPOINT_COUNT);
+        self.retention_checkpoints.drain(..excess_count);
         let date_s = self.get_checkpoint_date_s(wall_s);
         let times_s = &mut self.added.retention_clock.checkpoint_wall_times_s;
         let kept = self

@@ -129,6 +129,8 @@ pub(crate) struct Mirror {
     pub(super) length: u64,
     /// The records whose append has failed. The next one repeats them.
     pending_records: Vec<u8>,
+    /// The length of those at their start that copy earlier commits, and only wait for space.
+    deferred_length: usize,
     /// The file's length, less that of its last replacement in this run.
     pub appended_length: u64,
     /// `None` until the mirror is known to be complete but for `pending_records`.
@@ -161,7 +163,8 @@ impl Mirror {
 
     /// Whether the file lacks the records of a commit, which must then not be acknowledged.
     pub(crate) fn has_failed_append(&self) -> bool {
-        decode_mirror(&self.pending_records).any(|record| !matches!(record, MirrorRecord::Commit { .. }))
+        decode_mirror(self.pending_records.get(self.deferred_length..).unwrap_or_default())
+            .any(|record| !matches!(record, MirrorRecord::Commit { .. }))
     }
 
     pub(crate) fn is_complete(&self) -> bool {
@@ -201,8 +204,17 @@ impl Mirror {
             tracing::warn!(%error, "cannot replace the unreadable mirror");
         }
         self.digest = Some(MirrorDigest::default().extend(content));
+        let lacks_commit = self.has_failed_append();
         self.pending_records.clear();
-        self.append(records);
+        self.deferred_length = 0;
+        if !lacks_commit && self.allocate_space(records.len()).is_err_and(|error| is_space_error(&error)) {
+            // New commits are refused until these fit too. A repeated request still gets its first answer.
+            self.release_space();
+            self.recorded_digest = None;
+            (self.pending_records, self.deferred_length) = (records.to_vec(), records.len());
+        } else {
+            self.append(records);
+        }
     }
 
     /// Whether bad sectors leave too little of the file for [`read_mirror`].
@@ -237,6 +249,7 @@ impl Mirror {
         match result {
             Ok(()) => {
                 let records = std::mem::take(&mut self.pending_records);
+                self.deferred_length = 0;
                 self.length += records.len() as u64;
                 self.appended_length += records.len() as u64;
                 self.digest = self.digest.map(|digest| digest.extend(&records));
@@ -292,6 +305,7 @@ impl Mirror {
             file,
             length,
             pending_records: Vec::new(),
+            deferred_length: 0,
             appended_length: length,
             digest: None,
             recorded_digest: None,
