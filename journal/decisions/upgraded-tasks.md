@@ -2,6 +2,8 @@
 
 > Minimum versions keep an outdated copy pending where its slots must not be joined.
 
+Release 0.6.0 replaces the successors and refutations below by [translation](translated-births.md).
+
 ## Problem
 
 The audit (promise-audit.md, findings 38, 43 and 44) counted 705 reads in one set of upgrade campaigns in which a task of 0.3.0 showed twice or without an applied

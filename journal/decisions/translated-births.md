@@ -1,0 +1,90 @@
+# Births by translation
+
+> A device with a whole log rewrites each operation of a release before 0.4 once, with the birth of the task that its author saw.
+
+## Problem
+
+Releases before 0.4 named a task by its id alone, so two tasks with one id merged when they reached one slot. Releases 0.4 and 0.5
+[guessed](upgraded-tasks.md) identity from each device's partial state, and published the guesses as *successions* and *separations*. Those
+conflicted in turn: 14 regression cases were open, and a separation gave up after 131,072 entries.
+
+## Options
+
+| option | verdict |
+|---|---|
+| One birth for all tasks with one id | Exact for unique ids and needs no migration, but a tablet cannot know that an id is unique. Not built. |
+| Translate while applying, and leave the log | Dictionaries, transfers, history and restoration all read births from the log. Not built. |
+| Let a tablet guess a birth | A wrong guess sends its writes to another task for good. Not built. |
+| Drop all old repairs | A tablet that stores only a destination would lose an edit that it has shown, until a holder of the source repairs again. Not built. |
+| Give supplies births | They never move, so they gain nothing, and the compensations of 0.5.0 are recognized by their bytes. Not built. |
+| The task of the last arrival in the causal past | Passed all 14 cases, but changed what 0.5.0 showed: see below. Commit 65462755. |
+| **The task whose values the author saw** | Chosen. |
+
+An id with one task is only relabeled, repairs included, so its boards stay as they were. Only shared ids need the causal past. That search
+visits the oldest entries first, so it has no limit. The code is larger than the 1,033 lines that it replaces.
+
+## Which task an author saw
+
+*Wrong guess: the one that arrived last.* Release 0.3.0 left a departed task's values in the slot, so a task that arrived later showed the title of
+the later create. Users then edited and moved what they saw, and 0.5.0 followed them. Four fleets with 60 ids on 9 boards, where a model follows each title:
+
+| written by | rule | items | wrong before | wrong after | right before, wrong after |
+|---|---|--:|--:|--:|--:|
+| 0.3.0 | last arrival | 517 | 173 | 69 | 15 |
+| | values seen | 517 | 173 | 14 | 3 |
+| 0.3.0, 0.5.0 | last arrival | 648 | 49 | 75 | 47 |
+| | values seen | 648 | 49 | 20 | 4 |
+
+Of those seven, six had a task and a supply with one id in one slot. In the other, two tasks with different incarnations had merged.
+
+The translated log must give a later operation the same answer as the original would have. So a dropped repair leaves a tombstone, a *sighting*,
+and a birth from 0.4 or 0.5 leaves another, which also keeps the task's suffix. An edit by this release names the arrival that its author saw.
+
+## What failed
+
+1. **Decisions that used concurrent entries.** The item models compare every device's translation of each entry, and differed on four kinds: repairs without keys, the task of a
+   repair, the create stamp of a rebuilt move, and the task of a sighting. Each now asks the causal past.
+2. **Merging two provisional slots kept a stated count** that had matched by chance, so a task stayed on two boards. The merged slot is now due.
+3. **An edit without a birth can be on a supply or on a task.** A tablet applied it to the supply and never asked for a snapshot, and a task's greater
+   incarnation replaced a supply. Only fleets of real binaries found these.
+4. **A correction of 0.5.0 kept the other task's stamp on equal values**, so a later move seemed to carry that task: 2 of 18,155 items.
+5. An archive's history index had the old births, so it is built again.
+
+## Measurements
+
+`audit/compare_upgrade.py`, development builds. Large fleets have 12 tablets and 120 boards, and each release writes about 3,000 transactions (seed 101).
+A copy is one item on one device, compared at the first read after its upgrade.
+
+| written by | ids | items | copies | copies changed | wrong before | wrong after |
+|---|---|--:|--:|--:|--:|--:|
+| 0.3.0 | unique | 18,454 | 54,562 | 0 | 0 | 0 |
+| 0.3.0, no archive | unique | 18,453 | 54,623 | 0 | 0 | 0 |
+| 0.3.0, unsent edits | unique | 18,880 | 54,676 | 0 | | 0 |
+| 0.4.0 | unique | 18,456 | 54,516 | 0 | 0 | 0 |
+| 0.5.0 | unique | 18,456 | 54,516 | 0 | 0 | 0 |
+| 0.3.0, 0.4.0, 0.5.0 | unique | 19,288 | 55,287 | 0 | 0 | 0 |
+| 0.3.0 | 2,000 | 17,770 | 51,952 | 260 | 208 | 0 |
+| 0.3.0, 0.5.0 | 2,000 | 18,155 | 52,779 | 206 | 82 | 0 |
+| The same, seed 102 | 2,000 | 18,205 | 53,291 | 219 | 72 | 0 |
+
+Small fleets with 60 ids collide far more often. Six new seeds each, before fix 4:
+
+| written by | items | wrong before | wrong after | right before, wrong after |
+|---|--:|--:|--:|--:|
+| 0.3.0 | 768 | 277 | 17 | 1 |
+| 0.3.0, 0.4.0 | 1,017 | 243 | 28 | 0 |
+| 0.3.0, 0.5.0 | 963 | 87 | 24 | 1 |
+
+Seven such fleets with 40 or 60 ids were upgraded while clients wrote. All converged, with 63 of 1,263 items different from the model, and 7 items were hidden on a
+device at its first read. Those were not traced. The model cannot judge a client that addressed a mixture of two items.
+
+An archive with 160,000 transactions and 40,000 tasks first starts in 1.1 s and 95 MB with unique ids, and in 2.6 s and 118 MB with 2,000 ids
+(one run each). Both separated two tasks whose move and edit were that whole log apart. A season's log was not measured.
+
+## Limits
+
+- Two provisional tasks can show as one until snapshots arrive. No local rule is exact: two arrivals from unstored boards look the same for one task and for two.
+- A translation is final. If a write-off has removed the arrival of a shared id, and its reissue comes later, the edit stays an item of its own. An archive
+  that had the arrival translates it otherwise. This is reasoned, and has no test.
+- A late operation on a shared id costs an archive one pass over its log. An archive with damaged entries is provisional until they return or are written off.
+- An accepted conflict of a task that 0.4 or 0.5 had given a birth is listed again. This too is reasoned.
