@@ -71,7 +71,8 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
     }
     if let Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas, .. } = &operation.effect {
         let is_fingerprint = |name| operation.item.is_empty() && BoardUpdate::is_fingerprint_field(name);
-        let written = fields.iter().filter(|field| !is_fingerprint(field.name));
+        let written =
+            fields.iter().filter(|field| !is_fingerprint(field.name) && !is_counter_marker(field.name));
         arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
         arguments.extend(deltas.iter().map(|delta| Argument::Addition(board, delta.name, delta.value)));
     }

@@ -59,7 +59,7 @@ impl<S: Store> Replica<S> {
     pub(super) fn update_future_stamps(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let (state, stamps) = (&self.state, &mut self.future_stamps);
         let (latest, archived) = (state.counters.clock.latest, &state.added.archived_bounds);
-        if stamps.dependencies.as_ref() != Some(&state.dependencies) {
+        if stamps.dependencies.as_ref() != Some(&state.dependencies) || latest.seconds() <= wall_s {
             stamps.limit = latest;
         }
         let known = stamps.past.take();

@@ -3,8 +3,7 @@
 //! They precede each message that names archived entries, so they also hold after an interrupted response.
 
 use super::channel::{Channel, Inputs, Peer};
-use super::wire::{Message, Response};
-use crate::codec::SlotPosition;
+use super::wire::Message;
 use crate::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
 use crate::{Delivery, DotSet, Stamp};
 
@@ -85,14 +84,32 @@ impl Channel {
                 apply_change(BoundsChange { floor, ..BoundsChange::default() }, None);
             }
             Message::StampBounds { change, cut } => apply_change(change.clone(), cut.as_deref().cloned()),
-            _ => *named_cut = named_cut.union(find_archived_cut(message)?),
+            Message::Inventory(inventory) => *named_cut = named_cut.union(&inventory.archived),
+            _ => return None,
         }
-        let StatedBounds { bounds, cut } = received.clone()?;
-        let stated = BoundedCut { cut: cut.unwrap_or_else(|| named_cut.clone()), bounds };
         // The view may precede an earlier delivery of this session, which further rows improve.
-        let is_news = matches!(message, Message::StampBounds { .. })
-            || inputs.state.added.archived_bounds.is_improved_by(&stated);
-        is_news.then_some(Delivery::StampBounds(stated))
+        self.build_bounds_delivery(matches!(message, Message::StampBounds { .. }), inputs)
+    }
+
+    /// Delivers the peer's bounds on the archived cuts among the deliveries from `first_index` on. The responses do not show
+    /// those cuts: a step without entries repeats its whole cut in their place.
+    pub fn deliver_bounds(&mut self, first_index: usize, inputs: &Inputs<'_>) {
+        let mut has_grown = false;
+        for delivery in self.deliveries.iter().skip(first_index) {
+            if let Delivery::Archived(cut) = delivery {
+                has_grown |= self.bounds.named_cut.insert_all(cut);
+            }
+        }
+        if has_grown {
+            self.deliveries.extend(self.build_bounds_delivery(false, inputs));
+        }
+    }
+
+    fn build_bounds_delivery(&self, is_forced: bool, inputs: &Inputs<'_>) -> Option<Delivery> {
+        let StatedBounds { bounds, cut } = self.bounds.received.clone()?;
+        let stated = BoundedCut { cut: cut.unwrap_or_else(|| self.bounds.named_cut.clone()), bounds };
+        (is_forced || inputs.state.added.archived_bounds.is_improved_by(&stated))
+            .then_some(Delivery::StampBounds(stated))
     }
 
     fn compute_row_limit(&self) -> usize {
@@ -148,17 +165,4 @@ fn collect_bounds(inputs: &Inputs<'_>, wall_s: u64) -> BoundedCut {
     let bounds = inputs.hub.lock_visible_bounds().compute_bounds(state, inputs.store, wall_s);
     let own = BoundedCut { cut: state.visible.to_dots(), bounds };
     if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
-}
-
-fn find_archived_cut(message: &Message) -> Option<&DotSet> {
-    match message {
-        Message::Inventory(inventory) => Some(&inventory.archived),
-        Message::Response(_, Response::Step(step)) => Some(&step.archived),
-        Message::Response(_, Response::Snapshots(run)) => Some(&run.archived),
-        // A transfer that resumes repeats the requester's sets.
-        Message::Response(_, Response::Transfer(transfer)) if transfer.start == SlotPosition::default() => {
-            Some(&transfer.sets.archived)
-        }
-        _ => None,
-    }
 }

@@ -160,9 +160,11 @@ impl Components {
                 if self.retired_set_count >= MAX_RETIRED_SET_COUNT {
                     (self.retired_set_count, channel.link.is_ack_due) = (0, true);
                 }
-                let bounds = channel.observe_bounds(&message, inputs);
+                let (bounds, first_index) =
+                    (channel.observe_bounds(&message, inputs), channel.deliveries.len());
                 self.route_message(message, inputs)?;
                 self.channel.deliveries.extend(bounds);
+                self.channel.deliver_bounds(first_index, inputs);
             }
         }
         // The earlier rounds have left out the history that a local link carries.
