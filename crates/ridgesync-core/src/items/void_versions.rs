@@ -141,3 +141,34 @@ pub(crate) fn build_initial_values(
         Some(Content { fields, ..Content::default() }).filter(|content| !content.fields.is_empty())?;
     Some(slot.encode_repair_with_keys(content, Default::default()))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::super::reserved_names::{MINIMUM_PREFIX, format_name};
+    use super::super::{AbsentField, Birth};
+    use super::*;
+
+    #[test]
+    fn a_minimum_location_is_removed_if_it_can_derive_from_a_void_move() {
+        let name = format_name(MINIMUM_PREFIX, BoardId(2));
+        for (void_stamp, expected_count) in [(Stamp(9), 1), (Stamp(10), 0), (Stamp(20), 0)] {
+            let mut content = Content::default();
+            content.absent.push(AbsentField {
+                name: &name,
+                stamp: Stamp(10).successor(),
+                address: Address::default(),
+            });
+            let mut operation = SliceOperation {
+                item: b"t",
+                birth: Birth::Unknown,
+                incarnation: Stamp::ZERO,
+                stated_count: None,
+                time: None,
+                facts: None,
+                effect: Effect::Repair { content, locations: Default::default() },
+            };
+            operation.remove_void_versions(BoardId(1), Stamp(30), &[void_stamp]);
+            assert_eq!(operation.effect.content().unwrap().absent.len(), expected_count, "{void_stamp:?}");
+        }
+    }
+}
