@@ -18,7 +18,7 @@ A wrong import creates boards on every device of a fleet, so a warning comes too
 
 A later line competes for the header if it has rows below it, and follows the first candidate directly, follows a blank line, is wider, or names two
 roles. A row in the middle of a table with the table's form stays a row, with a warning. That is the remaining guess: two filter lines with
-no blank line before a header of the same width are read as a table.
+no blank line before a header of the same width are read as a table, unless the first has a value in parentheses.
 
 A row is an ambiguous total if it has a label and a number, or a whole number as its id beside a label that is made from the cell above
 (`Crew 7 Total` below `Crew 7`). The row count that 0.5.0 required is no longer needed for that, and it was the cause: one missed subtotal shifted the

@@ -55,7 +55,6 @@ fn other_spellings_of_the_sample_give_the_same_rows() {
         ("board names", SAMPLE.replace("Camp supplies,water", "CAMP  SUPPLIES ,water")),
         ("declared separator", format!("sep=;\n{}", replace_separator(";"))),
         ("total with a board", format!("{SAMPLE}Camp supplies,Total,,,,,,,1246\n")),
-        ("total with a title", format!("{SAMPLE}Camp supplies,Total supplies,All items,,,,,,\"1,246\"\n")),
         ("outdated total", format!("{SAMPLE}camp supplies,GRAND TOTAL:,,,,,,,1240\n")),
         ("subtotals", format!("{SAMPLE}Camp supplies Total,,,,,,,,1246\n,,Summe,,,,,,1246\n")),
         ("title", format!("Item\n\"Fire 2027,,\n,,,\n{SAMPLE}")),
@@ -79,6 +78,9 @@ fn other_spellings_of_the_sample_give_the_same_rows() {
     for (name, content) in variants {
         assert_eq!(import_rows(content, &[]), expected, "{name}");
     }
+    let titled_total = format!("{SAMPLE}Camp supplies,Total supplies,All items,,,,,,\"1,246\"\n");
+    assert_refused(&titled_total, &["line 10", "--totals skip"]);
+    assert_eq!(import_rows(titled_total, &["--totals", "skip"]), expected);
     let utf16: Vec<u8> = format!("\u{feff}{SAMPLE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
     assert_eq!(import_rows(utf16, &[]), expected);
     assert_eq!(

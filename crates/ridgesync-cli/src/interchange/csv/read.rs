@@ -1,6 +1,6 @@
 //! Reads rows from CSV in two passes: the first infers each column's type, the second converts the cells.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -62,21 +62,22 @@ fn read_table(
 ) -> Result<Vec<(String, &'static str)>> {
     check_columns(&table.columns, options).with_context(|| format!("line {}", table.header.line))?;
 
-    let mut records = table.records.clone();
-    if let Some(record) = records.next().transpose()?.filter(|record| is_tag_row(record, &table.columns)) {
-        let message = "a row of column tags is ignored. If it is an item, put an apostrophe before its id";
-        sink.warn(message, record.line, &table.format_record(&record));
-        table.records = records;
-    }
-
     // An export does not escape the id `Item`, so such a row of one is an item.
     let are_names_equal = if options.may_be_export { str::eq } else { str::eq_ignore_ascii_case };
     let (mut min_cell_count, mut totals, mut row_kinds) =
         (usize::MAX, Totals::new(options.totals), HashMap::new());
-    let mut previous_record = None;
+    let (mut previous_record, mut follows_header, mut tag_lines) = (None, true, HashSet::new());
     for record in table.records.clone() {
         let record = record?;
         if table.is_repeated_header(&record) {
+            follows_header = true;
+            continue;
+        }
+        if std::mem::take(&mut follows_header) && is_tag_row(&record, &table.columns) {
+            let message =
+                "a row of column tags is ignored. If it is an item, put an apostrophe before its id";
+            sink.warn(message, record.line, &table.format_record(&record));
+            tag_lines.insert(record.line);
             continue;
         }
         ensure!(
@@ -122,7 +123,7 @@ fn read_table(
         if kind == Some(&RowKind::Total) {
             let message = "a row of totals is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
-        } else if !table.is_repeated_header(&record) {
+        } else if !table.is_repeated_header(&record) && !tag_lines.contains(&record.line) {
             if kind == Some(&RowKind::LabeledItem) {
                 let message = "this row looks like a row of totals, and is imported as an item";
                 sink.warn(message, record.line, &table.format_record(&record));

@@ -171,9 +171,11 @@ impl<'a> Table<'a> {
             && later.records.clone().next().is_some()
     }
 
-    /// Whether the header of `later` is among this table's rows, after the first, and has their form.
+    /// Whether the header of `later` is among this table's rows, after the first, and has their form. A name in
+    /// parentheses is the value of a pivot table's filter, so a header with one has no certain rows.
     fn has_row_like(&self, later: &Table) -> bool {
         !self.is_first_row(later.header.line)
+            && !list_header_cells(&self.header).any(|cell| cell.starts_with('(') && cell.ends_with(')'))
             && later.separator == self.separator
             && later.named_length <= self.named_length
             && later.count_roles() == 1

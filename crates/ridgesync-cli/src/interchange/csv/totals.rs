@@ -121,7 +121,11 @@ impl Totals {
                 return RowKind::LabeledItem;
             }
             Some(Label::Whole) => (is_sum || has_only_amounts() || cells.len() == 1, true),
-            Some(Label::Partial) => (is_sum, count.is_none() && has_only_amounts()),
+            // The count of an item such as `total-station` can equal a sum by chance.
+            Some(Label::Partial) => (
+                is_sum && has_only_amounts() && item.contains(' '),
+                is_sum || count.is_none() && has_only_amounts(),
+            ),
             None => {
                 // A spreadsheet puts the label in the first column, and counts the rows in a column of text.
                 let is_row_count = item.parse().is_ok_and(|row_count: i128| {
