@@ -3,7 +3,7 @@
 
 use super::Replica;
 use crate::items::Slot;
-use crate::state::{BoardSource, Event, State};
+use crate::state::{BoardSource, Defect, Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet};
 
@@ -26,7 +26,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// The defective snapshots among `sources` that would remove an item which their board shows. A slot is never removed
-    /// and keeps the stamp of its create, unless that create counts as empty.
+    /// and keeps the stamp of its create, unless that create counts as empty or translation changes its key.
     fn find_truncated_snapshots(
         &self,
         sources: &[(BoardId, BoardSource)],
@@ -46,9 +46,16 @@ impl<S: Store> Replica<S> {
             .apply_event(Event::Installed { boards: sources.to_vec(), added: added.clone() }, &self.store)?;
         let is_created = |slot: &Slot| slot.parse().content.created != Default::default();
         let is_truncated = |board: &BoardId| {
-            let mut items = state.boards[board].slots().filter(|slot| slot.is_located() && is_created(slot));
+            let is_provisional = [BoardSource::Shown, BoardSource::Staged]
+                .into_iter()
+                .any(|source| state.replacements.get_defect(*board, source) == Some(Defect::ProvisionalIds));
+            let has_final_key = |slot: &Slot| !(is_provisional && slot.key().birth.is_from_earlier_release());
+            let mut items = state.boards[board]
+                .slots()
+                .filter(|slot| slot.is_located() && is_created(slot) && has_final_key(slot));
             items.any(|slot| !trial.boards[board].get_slot_by_key(slot.key()).is_some_and(is_created))
         };
+        let checked = checked.difference(&state.find_boards_with_void_copies(&trial.visible));
         Ok(checked.iter().filter(is_truncated).collect())
     }
 }
