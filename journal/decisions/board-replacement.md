@@ -34,6 +34,9 @@ still showed the lost move, saw a conflict, and wrote a repair with that move's 
 its transaction. Release 0.5.0 does the same. The tablet now takes back any step that needs a repair, and gets it with the rebase. That delays
 its crew's edits from the first conflict on, until snapshots arrive.
 
+The audit found that the check for truncated snapshots also dropped those with provisional ids, since translation changes keys. A stale tablet behind a gateway then
+never caught up. For such boards the check now skips the tasks of releases before 0.4. Only the upgrade campaign `gateways` covers that.
+
 ## Left
 
 A repair or a later move that copied a move's key *before* the notice arrived keeps that move in effect. A void copy has no such
