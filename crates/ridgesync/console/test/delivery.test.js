@@ -145,6 +145,8 @@ test("a new board is listed and joined through a gateway that lacks it", { timeo
   const { archive, gateway, tablet } = await startCamp(context);
   const board = await archive.createBoard("Division Z");
   await archive.commit({ op: "create", board, item: "order", fields: { title: "Hold the ridge" } });
+  // Like an edit, a name takes up to 5 s to cross a metered link.
+  while (!(await gateway.listBoards()).some(({ name }) => name === "Division Z")) context.signal.throwIfAborted();
   const { page } = await openConsole(context, tablet);
   await tapButton(page, "Join");
   const dialog = await fillForm(page, { "Peer address": gateway.listen });
