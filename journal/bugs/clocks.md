@@ -40,9 +40,11 @@ So no fix exists while such devices sync.
 
 `request_burst_beats_later_edit` and `a_burst_of_requests_or_renames_after_a_fast_clock_takes_one_stamp_for_each` cover request ids and renames.
 
+**In 0.6.0,** see [lists of times](../decisions/clocks.md).
+
 ## fast-clock-misorders-last-change
 
-**Open: after a third device's fast clock, `last_change` names an older edit.**
+**After a third device's fast clock, `last_change` names an older edit.**
 
 **Found by** an independent model tester of the clients.
 
@@ -55,6 +57,8 @@ So no fix exists while such devices sync.
 **Test.** `fast_clock_misorders_last_change`, an expected failure.
 
 **Cost.** None.
+
+**In 0.6.0,** see [lists of times](../decisions/clocks.md).
 
 ## fast-clock-on-other-item
 
@@ -85,6 +89,8 @@ A later sender could list the ids with future stamps before its first step. That
 Expected failures: `fast_clock_in_interrupted_catch_up` and `fast_clock_in_catch_up_from_0_4`.
 
 **Cost.** While a stamp is ahead, commits read each new entry twice, and at most 4,096 at a time, and a response has one more cut. Not measured.
+
+**In 0.6.0,** see [lists of times](../decisions/clocks.md).
 
 ## future-board-age
 
@@ -120,7 +126,7 @@ Expected failures: `fast_clock_in_interrupted_catch_up` and `fast_clock_in_catch
 
 ## long-clock-error
 
-**A clock error above 12 days can make an earlier edit win (open).**
+**A clock error above 12 days can make an earlier edit win.**
 
 **Found by** an independent tester of the core.
 
@@ -153,6 +159,8 @@ A second has 2^24 stamps, which are 194 days.
 **Test.** `slow_clock_after_release_date`, and `a_slow_and_a_right_clock_that_write_in_turn_take_one_block` in clock.rs. `long_clock_lead_misorders_edits` and `slow_clock_beats_edit_minutes_later` are expected failures.
 
 **Cost.** None: the stamps have the same size.
+
+**In 0.6.0,** see [lists of times](../decisions/clocks.md).
 
 ## meeting-with-reset-clock-empties-relay
 

@@ -137,6 +137,8 @@ The parser guessed a file's layout, and an import competed with ordinary writes 
 
 In both histories each device gets the same requests at the same clock readings, and no message passes between the two writes. So any implementation ends both in one state, which is wrong for one of them. Keeping the field loses nothing, whereas dropping it loses a saved value.
 
+**In 0.6.0,** see [the import layer](../decisions/import-layer.md).
+
 ## import-creates-row-of-totals
 
 **An import created items from rows of totals.**
@@ -180,6 +182,8 @@ A counter keeps only the sum of its additions, so no device can tell those befor
 **Test.** `import_doubles_added_counter` is expected to fail. `later_create_zeroes_imported_count` and `voided_import_count_blocks_join_on_0_4` show the faults of the attempts.
 
 **Cost.** None.
+
+**In 0.6.0,** see [the import layer](../decisions/import-layer.md).
 
 ## import-drops-lines-below-separator
 
@@ -517,6 +521,8 @@ A counter keeps only the sum of its additions, so no device can tell those befor
 
 **Cost, and open.** An import of 2027 has the Unix second 298 instead of 149, and beats the concurrent writes of a reset clock up to that second (`import_beats_create_of_reset_clock`).
 A tester of the fix found that. No code was tried; a floor of 513 s for ordinary stamps should end it.
+
+**In 0.6.0,** see [the import layer](../decisions/import-layer.md).
 
 ## resumed-import-duplicates-supplies
 

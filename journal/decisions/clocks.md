@@ -1,6 +1,44 @@
 # Clocks
 
-> A wrong clock does not shift the fleet's times.
+> A wrong clock does not shift the fleet's times, and a stamp is a list of times.
+
+## Lists of times (0.6.0)
+
+0.5.0 packed "above the future stamp F, written at w" into a 24-bit counter. Seven open cases came from that, or from not knowing a moved task's stamps on other boards.
+A write at w now keeps the overwritten stamp's elements that are ahead of w, and appends w. Entry stamps keep one element, and only count while they are ahead.
+
+| Representation | Verdict. Only the chosen one was built. |
+|---|---|
+| A second type for versions | It would keep entries at 8 bytes, but renames most of `items` and `codec`. |
+| A handle into an interned table | 8 bytes, but global state that grows with each write after a wrong clock. |
+| Two fixed elements | Fails in 4 of 4,000 model histories. |
+| **One element, and 128 bits of prefix-coded further ones** | 24 bytes, `Copy`, and a derived order. It holds three further elements at distances of decades, and five at a day. A full stamp merges its last two. |
+
+**Bounds for moved tasks.** Every session states the greatest archived stamp of each task that is ahead of either clock, and one floor for the rest, before it names archived
+entries. Unarchived entries are whole, so a commit reads those itself. The floor is sent with right clocks too: otherwise a fast crew mate whose past is omitted would date
+all moved tasks. Rows cannot resume, so 128 come first, more in proportion to the session's bytes, and up to 4,096 before `Synced`.
+
+**What failed.**
+
+- The receiver applied the bounds to the `archived` set of each step. A step without entries repeats its whole cut there, so unarchived writes counted as bounded, and a write
+  lost to its causal past. The meeting tests passed. The upgrade audits, simulator seed 7009 and 1 of 13,000 model seeds showed it.
+- "Released stamps keep their order" is not enough. An unsent edit of 0.4.0 has a position in a block, above every (F, w). `migration/future_stamps.rs` therefore keeps the position
+  formula for the stamps from before an upgrade. Its first version left out the step to the next block, and misordered 4 of 16 edits. Renames and closings do not use it.
+- Stamps are now dense: (F, w) lies between F and its successor. Expiry addresses and minimum versions had assumed that nothing does.
+
+**Left.** Between its upgrade and its first bounds, a tablet with a trimmed entry from a fast clock dates its edits of all moved tasks by that entry.
+[No rule of the receiver can do better](../bugs/clocks.md#fast-clock-on-other-item) after a catch-up from 0.4.0. After a complete one from 0.5.0 it could, but the upgrade drops the repaired cut.
+History sorts concurrent changes by time only within a page.
+
+**Cost.** `fleet benchmark --seed 2029 --tablets 200 --hours 72 --tablet tablet-00000 --unshaped catch-up tablet`, development builds, twice each. The second
+row has all changes of 0.6.0 up to that commit. The share of the stamps was not isolated. A slot without a wrong clock has the same stamp bytes as before.
+
+| Commit | Catch-up, B | Boards, MB resident | Tablet peak, MB | Archive peak, MB |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 147,442; 147,438 | 9.42; 9.26 | 53.7; 53.1 | 71.4; 73.5 |
+| `cb490238` | 147,999; 148,001 | 9.72; 9.97 | 58.8; 59.4 | 79.2; 79.2 |
+
+The sections below are from 0.4.0. Their blocks are gone, and their proofs still hold.
 
 ## Problem
 

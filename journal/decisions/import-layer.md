@@ -1,0 +1,28 @@
+# The import layer
+
+> Reads hide an import behind an earlier create.
+
+## Problem
+
+An import added fields to an item that had not reached its device, doubled a counter that `add` had begun, and beat a clock that read 1970.
+
+## Options
+
+None of the rejected ones was built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How to flag an import | A further stamp element: about 4 bytes for each imported item. | A reserved range of stamps. Every ordinary write follows its end, whatever its clock reads. |
+| Imports of 0.5.0 | Hiding them too: an upgrade would change items. | They keep the other half of the range, and are never hidden. New imports are dated from 2020 to 2088. |
+| Where to hide | In the merge: a later create can change the verdict. | In `Slot::parse_shown`. Moves carry hidden values, so the conflict follows its task. |
+| An `add` that begins a counter | An initial value of 0 above imports: it would also beat an import that is not hidden. | A reserved tombstone of about 20 bytes, which changes no format. |
+
+## What failed
+
+A retry can find a counter begun that its first commit began. The two entries then differed by the tombstone, and both counted. The comparison of copies now skips it.
+
+## Left
+
+- A slot has only its latest create. With two concurrent creates and an import between them in time, the import still adds its other fields.
+- The conflict lists only the hidden values. Those that a write has overridden lose under any clocks, and history has them.
+- An `add` of an earlier release has no tombstone, so a counter that it began can still be doubled.
