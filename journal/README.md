@@ -20,15 +20,18 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [baseline](decisions/baseline.md) | Commit `99d2743`, against which later versions are measured. |
 | [benchmark-methods](decisions/benchmark-methods.md) | How the benchmarks prepare a season and Yrs |
 | [benchmark-workload](decisions/benchmark-workload.md) | Preparing an archive without playing the fleet. |
+| [board-labels](decisions/board-labels.md) | Labels that keep their dots, and joins that say whether to keep a closed board. |
 | [board-properties](decisions/board-properties.md) | Renaming and closing boards, and accepting conflicts. |
+| [board-replacement](decisions/board-replacement.md) | One mechanism for write-offs, void copies, provisional ids, unverified boards and stale tablets. |
 | [catch-up-codec](decisions/catch-up-codec.md) | The range coder, the dictionary, and what each model gains. The snapshot codec **superseded** by state-transfer. |
 | [catch-up-floor](decisions/catch-up-floor.md) | How far a lossless catch-up can shrink. **Superseded** by state-transfer-codec. |
 | [checker-rules](decisions/checker-rules.md) | The checker's rules |
-| [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times. |
+| [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times, and a stamp is a list of times. |
 | [coalesced-catch-up](decisions/coalesced-catch-up.md) | Coalesced steps, beside snapshots. **Superseded** by state-transfer. |
 | [coalesced-resumption](decisions/coalesced-resumption.md) | Resuming a coalesced step from stored bytes. **Superseded** by state-transfer. |
 | [code-review](decisions/code-review.md) | A review of the code before 0.3.0. |
 | [codec-cpu](decisions/codec-cpu.md) | The codec's CPU time. |
+| [combined-triggers](decisions/combined-triggers.md) | One model for all merge rules |
 | [command-line](decisions/command-line.md) | The allocator, repeated imports and reading CSV. |
 | [commit-latency](decisions/commit-latency.md) | Short units of background work. |
 | [continuous-integration](decisions/continuous-integration.md) | Skips, mutants and parallel stages. |
@@ -50,10 +53,12 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [hold-back-memory](decisions/hold-back-memory.md) | Memory for held-back entries follows the writers. |
 | [hold-back](decisions/hold-back.md) | The sender withholds a backlog that the receiver could only hold back. |
 | [http](decisions/http.md) | Streamed reads, errors, OpenAPI and idle connections. |
+| [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [link-class](decisions/link-class.md) | Declared and measured links. |
+| [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
@@ -64,6 +69,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [real-machines-0.4](decisions/real-machines-0.4.md) | Runs of 0.4.0 over lossy links and under faults, and the link measurement that they corrected. |
+| [recorded-facts](decisions/recorded-facts.md) | Recorded facts: lost moves, suffixes, increases and runs |
 | [relay-budget](decisions/relay-budget.md) | What gives way when a relay is full. |
 | [relay-throughput](decisions/relay-throughput.md) | Bulk frames on fast links. |
 | [release-0.2](decisions/release-0.2.md) | Release 0.2 against 0.1 |
@@ -73,6 +79,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
+| [retention](decisions/retention.md) | History is evicted for room, never for age alone, and the neighborhood's goes last. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
 | [second-copies](decisions/second-copies.md) | Second copies come first |
@@ -90,6 +97,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [text-and-import](decisions/text-and-import.md) | One key for names and search, and cells that an import keeps. |
 | [text-model](decisions/text-model.md) | Words, phrases and priming. |
 | [tls](decisions/tls.md) | Small certificates, and no resumption. |
+| [translated-births](decisions/translated-births.md) | A device with a whole log rewrites each operation of a release before 0.4 once, with the birth of the task that its author saw. |
 | [uneven-workload](decisions/uneven-workload.md) | Unequal incidents and busy boards. |
 | [upgraded-tasks](decisions/upgraded-tasks.md) | Minimum versions keep an outdated copy pending where its slots must not be joined. |
 | [uploads](decisions/uploads.md) | Hashes for an upload's ids, and repairs coded against the upload. |

@@ -25,3 +25,24 @@ for 320 s. The tests then took 185 s, and the other stages ended within 210 s.
 Pinned to two cores, with the builds other than the mutants' already done, the same commit took 1,503 s and gave the same verdict for each
 regression case. A run from an empty target directory on two cores was not measured. Clippy's dependencies were then set to
 `opt-level=0` and the previous release to `opt-level=1`; with the lint stage, both build in 15 CPU minutes.
+
+## Removing chance
+
+- Three mutants per run, chosen by the commit hash, meant that a change of documentation could fail CI. Their stage took 647 s beside the other builds. CI now checks only their
+  text, and `.ci/run mutants` builds all of them. The price is that no mutant runs unasked.
+- The property tests have a fixed seed, and ruff, mypy, Kotlin and ktlint have fixed versions.
+- The regression cases sum to 3,289 s, mostly waiting. With 8 jobs they took 419 s, and with 16 jobs 224 s, both on a loaded machine.
+- `links/short_round_trip` still depends on wall time, and the audit's threads are not deterministic. `links/low_rate_timeout` alone takes 278 s, which bounds the last group.
+
+## One expected failure in the audit
+
+From 0.3.0, `disk-full` failed on reused ids in two runs. In the one that was traced, the archive's disk was full at its upgrade, and `replica/births.rs` retries a rolled-back
+translation only after `translation_retry_s`. The items then changed during the idle days, and a tablet differed from the archive after a complete meeting.
+`full_archive_defers_translation` shows the delay in every run; whether that tablet converges later is not known. The campaign runs unchanged, and CI accepts exactly that violation.
+The retry should follow free space, not the clock.
+
+## Failures that were not traced
+
+- `fleet campaign --backlogs --first-seed 7009 --seeds 1` broke Atomic on a commit near `dacba6ca`. It passes since, but the campaigns' draws have changed too.
+- From 0.3.0, `tablet-loss` (`needs_snapshots` after a complete meeting) and `damage` (a pending task differed) failed on `dacba6ca`, and `gateways-archive-loss` once failed to converge on reused ids.
+  They have passed since `086ed9a2`, which is not shown to be their fix.

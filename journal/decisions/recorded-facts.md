@@ -65,3 +65,8 @@ of 124 and 93 minutes. That commit has other changes too, and I did not separate
 
 It is a fault of the checker of recorded requests, which takes the birth of a task that is created and moved in one transaction from its destination. The first record was not kept. A new run of 0.5.0 with its
 seed had one such mismatch, and none once the checker used the board of the create.
+
+## Not merged
+
+[A patch](../patches/archive-runs-and-earlier-ids.patch) fixes `second_restore_confirms_holder`, and replaces `no_coalescing_takes_snapshots_of_mate`. It passes 14 nearby cases and 52 meeting tests,
+has not run the model, HTTP or simulator tests, and lacks its documentation.
