@@ -52,7 +52,7 @@ class Profile:
     tablet_count: int = TABLET_COUNT
     # The smaller default holds the state of all boards, but not their history.
     relay_budgets: tuple[str, ...] = ("600000", "268435456")
-    # The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
+    # The bound of docs/reference/guarantees.md where a relay lacks the history that a tablet needs.
     max_round_trip_count: int = MAX_ROUND_TRIP_COUNT
     max_final_round_count: int = 8
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Checks ridgesync's promises against real nodes that fail under load. See docs/tools.md."""
+"""Checks ridgesync's promises against real nodes that fail under load. See docs/internals/tools.md."""
 
 import argparse
 import json

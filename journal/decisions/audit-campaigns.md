@@ -1,6 +1,6 @@
 # The audit's campaigns and cases
 
-As of release 0.5.0. [Test tools](../../docs/tools.md) has the commands.
+As of release 0.5.0. [Test tools](../../docs/internals/tools.md) has the commands.
 
 ## Audit campaigns
 
@@ -61,7 +61,7 @@ which transactions each board shows.
 | Saved | The final state has every acknowledged transaction, except those that were unarchived when their author's disk was replaced. No read shows a refused one. |
 | Convergent | All holders end with equal boards. Each task has the board and the field of a write that no other follows, and a delete that any read showed to have lost does not win. Idle days then change nothing. |
 | Tasks | No read shows a task twice, on a board that it has left, or with a value that an applied write overwrote. None is missing, and none is pending on a device that stores every board. If a board of the conflict is not stored, a losing copy may be listed as pending, and for a task from before 0.4 also beside the winning one. |
-| Round trips | On some days the faults stop while the clients write, and the chains make round trips. After the [stated number](../../docs/guarantees.md#conditions), every tablet must show all that the archive did before them. The summary counts how many each delivery took. |
+| Round trips | On some days the faults stop while the clients write, and the chains make round trips. After the [stated number](../../docs/reference/guarantees.md#conditions), every tablet must show all that the archive did before them. The summary counts how many each delivery took. |
 | Ages | A board has all that an archive showed before its `current_as_of_s`, and at the end that time is of the same day. |
 | Available | Every request to a running node succeeds, or has an error code that the situation allows. |
 | Change stream | The events between two reads explain exactly their difference. |

@@ -1,6 +1,6 @@
 # How the benchmarks prepare a season and Yrs
 
-As of release 0.4.0. [Test tools](../../docs/tools.md) has the commands.
+As of release 0.4.0. [Test tools](../../docs/internals/tools.md) has the commands.
 
 ## A whole season
 

@@ -7,7 +7,7 @@
 The acceptance suite and the engine's own model tests passed. Neither ran real nodes with short retention,
 small relay budgets, replaced archives, write-offs, or snapshots that need several windows. A model
 that wrote none of the engine listed the promises, wrote `audit/`, and read the core and the node's
-writer and recovery. [docs/tools.md](../../docs/tools.md#promise-audit) describes the program.
+writer and recovery. [docs/tools.md](../../docs/internals/tools.md#promise-audit) describes the program.
 
 ## Promises
 
@@ -165,7 +165,7 @@ a trim of the mirror, and catch-ups of several coalesced steps. Their code was o
 
 Two passes, each by a model that wrote none of the engine, covered the changes since release 0.2.0 (03b956e). The first
 left cases for what the last section lists as only read, and findings 17 to 19. Its notes were lost. The second mapped
-each promise to a check ([docs/tools.md](../../docs/tools.md#promise-audit)), and added these:
+each promise to a check ([docs/tools.md](../../docs/internals/tools.md#promise-audit)), and added these:
 
 | promise or change | source | check |
 |---|---|---|
@@ -227,7 +227,7 @@ They had 4,457 joins, 4,506 leaves, 1,194 restarts, 694 pauses, 709 clock jumps,
 restores, 195 emptied disks, 82 damaged files, 77 disks filled or freed, and 60 coalesced steps. The acceptance suite
 passed 60 of 60 cases on each of the seeds 1, 2 and 3.
 
-[docs/tools.md](../../docs/tools.md#not-covered-by-the-audit) lists what the audit leaves to other checks. Nor does it reach the
+[docs/tools.md](../../docs/internals/tools.md#not-covered-by-the-audit) lists what the audit leaves to other checks. Nor does it reach the
 limit of 4,096 sessions or the systemd unit.
 
 A third pass added `carried-join-requests`, `sessions-per-peer` and `closed-sync-request`, which each passed 20 of 20 runs

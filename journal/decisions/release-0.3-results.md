@@ -16,7 +16,7 @@ size, whose figures differ somewhat.
 
 ## Catch-up after 48 hours
 
-Target: at most 0.5 of Yrs's bytes for each tablet. **Met** by a tablet that catches up alone from an archive, and so gets [coalesced steps](../../docs/protocol.md).
+Target: at most 0.5 of Yrs's bytes for each tablet. **Met** by a tablet that catches up alone from an archive, and so gets [coalesced steps](../../docs/internals/protocol.md).
 `benchmark catch-up`, quiet, the median of three runs. Yrs keeps neither atomicity nor causal order across boards.
 
 | tablet | bytes | Yrs | ratio | s |
@@ -35,7 +35,7 @@ Yrs's bytes are the project's reference figures, whose median `cargo bench -p ri
 with the archive's values. Peak memory is at most 53 MB on a tablet and 750 MB on the archive.
 
 A relaying tablet with crew mates on Wi-Fi takes every entry with its dot. That stream and one cut alone are 0.46 to 0.54 of Yrs's bytes, so at least three of the eight
-**miss** ([`codec_accounts`](../../docs/codec.md#tools), shared).
+**miss** ([`codec_accounts`](../../docs/internals/codec.md#tools), shared).
 
 Other workloads have a target of 0.6. `cargo bench -p ridgesync-cli --bench yrs -- --unshaped OPTIONS`, eight tablets, shared, one run:
 
@@ -133,7 +133,7 @@ repository; `fleet generate --tablets 4000 --hours 96` makes a fleet of the same
 | what | target | measured | command |
 |---|---|---|---|
 | Acceptance cases | all, on three seeds | 60 of 60 on each | |
-| [Promise audit](../../docs/tools.md#promise-audit) | passes | 118 of 118 campaigns and cases; 32 of 32 upgrades under load from each of 0.1.0 and 0.2.0 | `audit/run.py --long` |
+| [Promise audit](../../docs/internals/tools.md#promise-audit) | passes | 118 of 118 campaigns and cases; 32 of 32 upgrades under load from each of 0.1.0 and 0.2.0 | `audit/run.py --long` |
 | Random executions of the core | no failure | 0 in 3,000 | `RIDGESYNC_SEEDS=0..3000 cargo test -p ridgesync-core --test model` |
 | Small simulations with all faults | 100,000 seeds | all pass | `fleet campaign --seeds 100000`, on three machines |
 | Hold-back memory | follows the writers | 28 kB for 400 writers, with 4,000 or 400,000 held back; 339 kB for 4,000 writers | `cargo test -p ridgesync --test hold_back_memory -- --nocapture` |
@@ -145,7 +145,7 @@ The small simulations have no coalesced steps; the audit covers those.
 
 ## Simulated fleet
 
-`fleet simulate` with [both shortcuts](../../docs/tools.md#shortcuts), on the reference scenario: 4,000 tablets, one archive, 96 hours and 1.2 million
+`fleet simulate` with [both shortcuts](../../docs/internals/tools.md#shortcuts), on the reference scenario: 4,000 tablets, one archive, 96 hours and 1.2 million
 transactions. Each run has 0 violations, 0 undelivered transactions and 0 open joins. All 4,001 devices settle, and each task ends on one board.
 
 | | target | mean satellite window of 240 s | 60 s (`a0d30f4`) | 60 s, seed 2 (`455a81b`) |
@@ -280,7 +280,7 @@ ridgesync fleet run peak.jsonl --real-time --unshaped ...
 | 200 of 500 tablets start to catch up within 20 s | 12 | 10.5 s, 26.8 s | 140 kB | 0, 0 | **5,522** |
 | The same with faults | 12 | 33.7 s, 108.4 s | 140 kB | 0, 0 | 3,614 |
 
-The first run uses [prepared directories](../../docs/tools.md#preparing-a-catch-up-yourself) and `ridgesync sync --no-relay`,
+The first run uses [prepared directories](../../docs/internals/tools.md#preparing-a-catch-up-yourself) and `ridgesync sync --no-relay`,
 all at once. Its median catch-up takes 3.2 s more than bytes / 20,000 at 700 ms, and 6.2 s at 1,400 ms.
 
 In the other two, 48 hours of writes take 160 s, and the catch-ups start at 200 s. The shorter catch-ups of the other 300

@@ -15,7 +15,7 @@ requests that a crew mate's edits had followed changed the boards in 12 of 25 hi
 | More rules for write-backs | 1,390 lines, and each fix had added open cases. |
 | Write the duplicate off | Every device replaces all boards, and the choice of the copy is final before the proof arrives. |
 | The notice as an entry in the log | A state transfer or a trimmed step would hide it from the holders of a third board, to which a move has copied a void value. |
-| **Compute the boards without it** | Chosen, in about 1,050 lines. [The manual](../../docs/repeated-requests.md) has the rule. |
+| **Compute the boards without it** | Chosen, in about 1,050 lines. [The manual](../../docs/reference/repeated-requests.md) has the rule. |
 
 ## Choices within the rule
 

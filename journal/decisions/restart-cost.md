@@ -23,7 +23,7 @@ sets, are 494 kB. Old writers cost little where there is a baseline, and the ben
 | Season, first contact | 1,593,555 | 211,029 | 200,536 | 186,880 |
 | `--restarts 100` | 717,506 | not used | 661,561 | 646,821 |
 
-1. **A summary in place of the requester's writers** (`a3b28a2`, [protocol](../../docs/protocol.md#sets)). A device's writers form a chain, so its number of
+1. **A summary in place of the requester's writers** (`a3b28a2`, [protocol](../../docs/internals/protocol.md#sets)). A device's writers form a chain, so its number of
    entries names its part of a cut: 3.8 kB for the fleet. The archive orders the writers beyond the baseline or the expired cut by their first stamps. It keeps no
    state for this, so its restarts do not matter. Its median CPU time at first contact went from 625 to 875 ms (load average 35 to 60). In a test with 6,000 writers,
    a meeting takes 410 B, and 1,577 B and a round trip when a restored device's lost run arrives late.

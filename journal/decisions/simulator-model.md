@@ -1,6 +1,6 @@
 # The simulator's model
 
-As of release 0.4.0. [Test tools](../../docs/tools.md) has the commands.
+As of release 0.4.0. [Test tools](../../docs/internals/tools.md) has the commands.
 
 ## How a generated scenario ends
 
@@ -59,7 +59,7 @@ end by the last transaction.
 | Damage | One archived entry on a tablet fails its checksum. |
 
 The simulator does not run the node's disk store, TLS or its rebuild of a damaged directory. The
-[store's tests](../../docs/storage.md#tests) and [`fleet run`](../../docs/tools.md#real-processes) cover those.
+[store's tests](../../docs/internals/storage.md#tests) and [`fleet run`](../../docs/internals/tools.md#real-processes) cover those.
 
 ## Shortcuts
 

@@ -1,4 +1,4 @@
-"""Expected: a tablet that has both commits of a request counts the draw once (A5, docs/deployment.md).
+"""Expected: a tablet that has both commits of a request counts the draw once (A5, docs/guide/deployment.md).
 Once: any later own transaction that returns trimmed suspends the compensation.
 """
 

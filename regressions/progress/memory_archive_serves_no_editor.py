@@ -1,4 +1,4 @@
-"""Expected: an archive that was rebuilt in memory reads and uploads (docs/storage.md#damage, B2, B11)."""
+"""Expected: an archive that was rebuilt in memory reads and uploads (docs/internals/storage.md#damage, B2, B11)."""
 
 import signal
 

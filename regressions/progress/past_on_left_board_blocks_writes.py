@@ -1,8 +1,7 @@
 """Expected: a tablet that refuses writes after a recovery accepts them again once it has met a holder of its lost
-causal past (B6, docs/storage.md#damage). Without the fix: if that past is unarchived and on a board that the tablet
-has left, a tablet that does not relay never requests it, and refuses all writes after any number of complete
-meetings.
-"""
+causal past (B6, docs/internals/storage.md#damage). Without the fix: if that past is unarchived and on a board that
+the tablet has left, a tablet that does not relay never requests it, and refuses all writes after any number of
+complete meetings."""
 
 import shutil
 from pathlib import Path

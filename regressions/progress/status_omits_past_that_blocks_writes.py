@@ -1,7 +1,7 @@
-"""Expected: `status` names the transactions to write off (docs/cli.md), so that a tablet which refuses writes gets out
-of that state (B6). Without the fix: in a fleet without an archive, neither the status nor the error names the lost
-causal past, and the transaction that the error names cannot be written off. The tablet refuses all writes for good.
-"""
+"""Expected: `status` names the transactions to write off (docs/reference/cli.md), so that a tablet which refuses
+writes gets out of that state (B6). Without the fix: in a fleet without an archive, neither the status nor the error
+names the lost causal past, and the transaction that the error names cannot be written off. The tablet refuses all
+writes for good."""
 
 import shutil
 from pathlib import Path

@@ -1,6 +1,6 @@
-"""Expected: an archive undoes a retry of a tablet whose clock is right (A5, G7, docs/deployment.md#backup-and-restore).
-0.4.0: another device's write from a fast clock, to another item, makes the retry stay. The later edit is lost.
-"""
+"""Expected: an archive undoes a retry of a tablet whose clock is right (A5, G7,
+docs/guide/deployment.md#backup-and-restore). 0.4.0: another device's write from a fast clock, to another item, makes
+the retry stay. The later edit is lost."""
 
 from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks

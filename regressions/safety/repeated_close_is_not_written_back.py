@@ -1,5 +1,5 @@
 """Expected: a restored tablet that shows its `close` and a later reopening writes that reopening back after a retry
-(A5, docs/deployment.md).
+(A5, docs/guide/deployment.md).
 An earlier fix: it leaves the closed board in the meeting that returns the first transaction whole, so it writes nothing
 back. The board stays closed on every device.
 """

@@ -1,7 +1,7 @@
-"""Expected: an edit that causally follows a retried request also beats its write-back (G7, B1, docs/deployment.md). An
-earlier fix: the write-back has the successor of the retry's stamp. So has the next edit in the same second, and after a
-write from a fast clock the next edit of any device whose clock is behind. The greater value wins that tie, so the value
-that the retry had overwritten returns on every device, and the latest edit is lost.
+"""Expected: an edit that causally follows a retried request also beats its write-back (G7, B1,
+docs/guide/deployment.md). An earlier fix: the write-back has the successor of the retry's stamp. So has the next edit
+in the same second, and after a write from a fast clock the next edit of any device whose clock is behind. The greater
+value wins that tie, so the value that the retry had overwritten returns on every device, and the latest edit is lost.
 """
 
 from support.case import IS_CONTROL, check_condition

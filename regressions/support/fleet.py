@@ -77,7 +77,7 @@ class Node:
             process.stdout.close()
 
     def create_backup(self, suffix="backup"):
-        """Copies the data directory while the process is paused, as docs/deployment.md prescribes."""
+        """Copies the data directory while the process is paused, as docs/guide/deployment.md prescribes."""
         path = f"{self.directory}.{suffix}"
         shutil.rmtree(path, ignore_errors=True)
         self.process.send_signal(signal.SIGSTOP)

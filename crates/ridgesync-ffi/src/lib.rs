@@ -1,4 +1,4 @@
-//! UniFFI bindings of the ridgesync node, for Kotlin, Swift and Python. See `docs/bindings.md`.
+//! UniFFI bindings of the ridgesync node, for Kotlin, Swift and Python. See `docs/reference/bindings.md`.
 //!
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 

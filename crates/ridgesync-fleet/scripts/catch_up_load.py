@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/tools.md).
+"""Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/internals/tools.md).
 
 `start`, `reassign` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have
 settled, and `report` merges their output. Any release since 0.3.0 can be measured.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Turns the output of `ridgesync fleet generate` into minutes of peak traffic for `fleet run --real-time`.
 
-docs/tools.md has the commands, and the faults of machines that each scenario is meant for.
+docs/internals/tools.md has the commands, and the faults of machines that each scenario is meant for.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-//! The bytes of each link and day, and the daily quota of the uplinks. See `docs/fleet-status.md`.
+//! The bytes of each link and day, and the daily quota of the uplinks. See `docs/guide/fleet-status.md`.
 //!
 //! Each UTC day is one JSON file in `links/` of the data directory. One that is damaged counts as empty. The latest day, on
 //! which the quota depends, has a second copy.

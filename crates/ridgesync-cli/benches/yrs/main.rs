@@ -1,4 +1,4 @@
-//! Compares the bytes of a catch-up with those of Yrs on the same transactions (docs/tools.md).
+//! Compares the bytes of a catch-up with those of Yrs on the same transactions (docs/internals/tools.md).
 //!
 //! Yrs gets its best case: one document per board, small writer ids, no concurrent edits, counts as plain
 //! values, the smaller of its two encodings, one zstd -19 stream each way, and no TLS or framing.

@@ -1,4 +1,4 @@
-//! The wire encodings of dot sets, entries and differences. See `docs/codec.md`.
+//! The wire encodings of dot sets, entries and differences. See `docs/internals/codec.md`.
 //!
 //! Every encoding is lossless and deterministic. Every decoder takes untrusted bytes: it does not panic, its
 //! output is bounded, and it is unusable after an error. Decoded entries still need [`EntryRef::validate`].

@@ -2,7 +2,7 @@
 //!
 //! A client's [`Operation`]s become one slice per board ([`build_slices`]). A slice holds at most one
 //! [`SliceOperation`] per item, and applies to a [`BoardState`] without the entry's other slices. The shown
-//! items are a function of the set of applied slices. See `docs/items.md` for the semantics and layouts.
+//! items are a function of the set of applied slices. See `docs/reference/items.md` for the semantics and layouts.
 
 mod board;
 mod coalesce;

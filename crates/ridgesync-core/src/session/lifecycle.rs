@@ -1,4 +1,4 @@
-//! The states of a meeting on one side. `docs/protocol.md` has the table of transitions.
+//! The states of a meeting on one side. `docs/internals/protocol.md` has the table of transitions.
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Lifecycle {

@@ -1,4 +1,4 @@
-//! One meeting with one peer, over any reliable and authenticated byte stream. See `docs/protocol.md`.
+//! One meeting with one peer, over any reliable and authenticated byte stream. See `docs/internals/protocol.md`.
 //!
 //! [`Session`] only routes messages to its components, and polls them: `opening` agrees on the first sets, `fetch`
 //! makes requests, `serve` answers the peer's, and `announce` keeps the peer informed while the link lasts.

@@ -1,4 +1,4 @@
-//! The invariants of docs/architecture.md that the state alone can show.
+//! The invariants of docs/internals/architecture.md that the state alone can show.
 
 use super::State;
 use crate::{BoardSet, DotSet};

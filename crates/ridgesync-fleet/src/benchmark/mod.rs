@@ -1,4 +1,4 @@
-//! `fleet benchmark`: measures real `ridgesync node` processes on a prepared catch-up (docs/tools.md).
+//! `fleet benchmark`: measures real `ridgesync node` processes on a prepared catch-up (docs/internals/tools.md).
 
 mod archive_load;
 mod arguments;

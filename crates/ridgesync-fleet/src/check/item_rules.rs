@@ -1,4 +1,4 @@
-//! The rules for item values (docs/items.md), implemented without the engine's item code.
+//! The rules for item values (docs/reference/items.md), implemented without the engine's item code.
 //!
 //! Clients do not see stamps, so any of several concurrent writes may win. One rule covers an item's
 //! location and each of its fields: the value is that of a write that can have reached the board, and that

@@ -1,4 +1,4 @@
-//! The history checker, for the process runner and the simulator alike (docs/tools.md).
+//! The history checker, for the process runner and the simulator alike (docs/internals/tools.md).
 //!
 //! It takes three parallel passes over the devices' records. `authorship` finds what each device wrote,
 //! `causality` builds true happens-before from what authors had shown, and `device` checks every step

@@ -34,7 +34,7 @@ pub struct ReportArguments {
     pub html: Option<PathBuf>,
 }
 
-/// The verdict on a run, and its figures. docs/tools.md describes each field.
+/// The verdict on a run, and its figures. docs/internals/tools.md describes each field.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Report {
     /// The scenario's name.

@@ -1,4 +1,4 @@
-//! Plays scenarios on real processes, on one machine or as one shard of many (docs/tools.md).
+//! Plays scenarios on real processes, on one machine or as one shard of many (docs/internals/tools.md).
 //!
 //! A thread per device drives its node through the HTTP API, and every session goes through a [`Proxy`].
 

@@ -1,4 +1,4 @@
-//! Scenarios: scripted schedules of writes, meetings, outages and faults (docs/tools.md).
+//! Scenarios: scripted schedules of writes, meetings, outages and faults (docs/internals/tools.md).
 //!
 //! In memory, links, devices and boards go by their index in declaration order.
 

@@ -19,7 +19,7 @@ use crate::scenario::{EventKind, Fault, Scenario};
 /// The Unix time of every simulation's time 0: 2027-01-15.
 pub const START_WALL_S: u64 = 1_800_000_000;
 
-/// By default, a scenario with more devices is played with shortcuts (docs/tools.md).
+/// By default, a scenario with more devices is played with shortcuts (docs/internals/tools.md).
 const MAX_EXACT_DEVICE_COUNT: usize = 1_000;
 
 const LARGE_FLEET_REORDER_WINDOW_S: u32 = 1_800;

@@ -1,4 +1,4 @@
-//! Lets the meetings of one archive overlap in wall time (docs/tools.md, "Forks").
+//! Lets the meetings of one archive overlap in wall time (docs/internals/tools.md, "Forks").
 //!
 //! The archive's sessions on one channel belong to a simulated device of their own. It borrows the archive's
 //! host until its peers' uploads have arrived, and continues on a fork of the replica. The archive later merges

@@ -1,4 +1,4 @@
-//! Checks that no transfer blocks another: the three rules of scheduling in docs/protocol.md.
+//! Checks that no transfer blocks another: the three rules of scheduling in docs/internals/protocol.md.
 //!
 //! It measures waits in the bytes that the link has carried meanwhile, so a paused peer or a stalled link is no violation.
 

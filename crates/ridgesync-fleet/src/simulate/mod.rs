@@ -1,4 +1,4 @@
-//! `fleet simulate`: the real engine and its wire bytes in virtual time (docs/tools.md).
+//! `fleet simulate`: the real engine and its wire bytes in virtual time (docs/internals/tools.md).
 //!
 //! The result depends only on the scenario and the options, not on the number of threads.
 

@@ -1,4 +1,4 @@
-//! An entry codec that never decodes, and encodes only a sample of relay data (docs/tools.md, "Sampling").
+//! An entry codec that never decodes, and encodes only a sample of relay data (docs/internals/tools.md, "Sampling").
 //!
 //! A frame on the link is a placeholder of the right length. Its content travels beside the packets.
 

@@ -1,4 +1,4 @@
-//! Who changed what: the history of an item, and the transactions of a device. See `docs/history.md`.
+//! Who changed what: the history of an item, and the transactions of a device. See `docs/guide/history.md`.
 //!
 //! [`Node::read_item_history`](crate::Node::read_item_history) and
 //! [`Node::read_device_changes`](crate::Node::read_device_changes) read them from the log. An archive finds an

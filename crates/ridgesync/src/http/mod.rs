@@ -1,4 +1,4 @@
-//! The local HTTP API and the web console: a thin layer over [`Node`](crate::Node). See `docs/api.md`.
+//! The local HTTP API and the web console: a thin layer over [`Node`](crate::Node). See `docs/reference/api.md`.
 //!
 //! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] holds the JSON bodies.
 

@@ -1,4 +1,4 @@
-//! A block: the runs within one interval of dots. docs/storage.md gives the byte layout.
+//! A block: the runs within one interval of dots. docs/internals/storage.md gives the byte layout.
 //!
 //! The intervals of all blocks partition the space of dots. So a row that the database has lost is
 //! detected, instead of being mistaken for entries that were never stored.

@@ -1,4 +1,4 @@
-//! The disk store: one SQLite database with checksums of its own. docs/storage.md gives the format.
+//! The disk store: one SQLite database with checksums of its own. docs/internals/storage.md gives the format.
 
 mod bad_sectors;
 mod block;

@@ -1,4 +1,4 @@
-//! The outcome that docs/guarantees.md and docs/items.md promise once all is delivered.
+//! The outcome that docs/reference/guarantees.md and docs/reference/items.md promise once all is delivered.
 
 use std::collections::{BTreeMap, BTreeSet};
 
