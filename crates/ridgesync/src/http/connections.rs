@@ -1,7 +1,6 @@
 //! Accepts connections, and bounds those that are idle or have not shown the token.
 
-use std::io;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -15,7 +14,7 @@ use tokio_util::task::TaskTracker;
 
 use super::IDLE_TIMEOUT;
 use super::access::check_token;
-use super::socket::{ClientSocket, SharedSocket, wait_for_disconnect};
+use super::socket::{SharedSocket, SocketObserver};
 use crate::net::{BoundedListener, ConnectionLimits, Listener};
 
 /// The least time that a connection gets to show the token.
@@ -37,8 +36,8 @@ impl Connections {
         let mut listener = BoundedListener::new(listener, limits.unauthenticated_api_count, GRACE_PERIOD);
         while let Some((socket, _)) = self.stop.run_until_cancelled(listener.accept(|| ())).await {
             let _ = socket.set_nodelay(true);
-            let socket = Arc::new(ClientSocket::from(socket));
-            let serve = self.clone().serve_until_authenticated(Arc::downgrade(&socket), SharedSocket(socket));
+            let (stream, observer) = SharedSocket::new(socket);
+            let serve = self.clone().serve_until_authenticated(observer, stream);
             listener.track_authentication(self.tasks.spawn(serve));
         }
     }
@@ -46,26 +45,18 @@ impl Connections {
     /// Hands the connection to a new task at its first request with the token. `socket` is that of `stream`.
     async fn serve_until_authenticated(
         self,
-        socket: Weak<ClientSocket>,
+        socket: SocketObserver,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) {
         let Self { router, token, stop, tasks } = self;
         let (router, authentication) = (TowerToHyperService::new(router), CancellationToken::new());
         let authenticated = authentication.clone().cancelled_owned();
-        let service = service_fn(move |request| {
+        let service = service_fn(move |mut request: hyper::Request<_>| {
             if check_token(request.headers(), &token).is_ok() {
                 authentication.cancel();
             }
-            let disconnect =
-                wait_for_disconnect(socket.upgrade(), request.version() >= hyper::Version::HTTP_11);
-            let response = router.call(request);
-            async move {
-                tokio::select! {
-                    biased;
-                    Ok(response) = response => Ok(response),
-                    () = disconnect => Err(io::Error::from(io::ErrorKind::ConnectionReset)),
-                }
-            }
+            request.extensions_mut().insert(socket.clone());
+            router.call(request)
         });
         let mut serving = Box::pin(async move {
             let mut builder = http1::Builder::new();
@@ -91,6 +82,7 @@ mod tests {
     use tokio::time::{Instant, sleep};
 
     use super::*;
+    use crate::http::cancellation::respond_while_connected;
 
     /// Returns what the server sends, and the virtual time until it closes the connection.
     async fn send_and_idle(request: &str) -> (String, Duration) {
@@ -102,7 +94,7 @@ mod tests {
         };
         let ((mut client, server), start, mut response) =
             (tokio::io::duplex(1024), Instant::now(), String::new());
-        tokio::spawn(connections.serve_until_authenticated(Weak::new(), server));
+        tokio::spawn(connections.serve_until_authenticated(SocketObserver::default(), server));
         client.write_all(request.as_bytes()).await.unwrap();
         client.read_to_string(&mut response).await.unwrap();
         (response, start.elapsed())
@@ -112,11 +104,15 @@ mod tests {
     async fn start_pending_request(version: &str) -> (TcpStream, CancellationToken, CancellationToken) {
         let [started, released, ended] = [(); 3].map(|()| CancellationToken::new());
         let tokens = (started.clone(), released.clone(), ended.clone());
-        let router = Router::new().fallback(async move || {
+        let router = Router::new().fallback(async move |axum::Extension(socket)| {
             let (started, released, ended) = tokens;
-            let _guard = ended.drop_guard();
-            started.cancel();
-            released.cancelled().await;
+            let work = async move {
+                let _guard = ended.drop_guard();
+                started.cancel();
+                released.cancelled().await;
+                Ok(["done"])
+            };
+            respond_while_connected(socket, work).await
         });
         let connections = Connections {
             router,
@@ -137,14 +133,17 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_half_closes_gets_its_response() {
-        let (mut client, released, _) = start_pending_request("1.1").await;
-        client.shutdown().await.unwrap();
-        let (mut interim, mut response) = ([0; 25], String::new());
-        client.read_exact(&mut interim).await.unwrap();
-        assert_eq!(&interim, b"HTTP/1.1 100 Continue\r\n\r\n");
-        released.cancel();
-        client.read_to_string(&mut response).await.unwrap();
-        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+        for version in ["1.1", "1.0"] {
+            let (mut client, released, ended) = start_pending_request(version).await;
+            client.shutdown().await.unwrap();
+            let mut response = char::from(client.read_u8().await.unwrap()).to_string();
+            sleep(Duration::from_secs(1)).await;
+            assert!(!ended.is_cancelled());
+            released.cancel();
+            client.read_to_string(&mut response).await.unwrap();
+            assert!(response.starts_with(&format!("HTTP/{version} 200")), "{response}");
+            assert!(response.contains(r#"["done"]"#), "{response}");
+        }
     }
 
     #[tokio::test]
@@ -154,16 +153,6 @@ mod tests {
             drop(client);
             assert!(tokio::time::timeout(IDLE_TIMEOUT, ended.cancelled()).await.is_ok());
         }
-    }
-
-    #[tokio::test]
-    async fn a_client_of_http_1_0_that_half_closes_gets_an_intact_response() {
-        let (mut client, released, _) = start_pending_request("1.0").await;
-        client.shutdown().await.unwrap();
-        let mut response = char::from(client.read_u8().await.unwrap()).to_string();
-        released.cancel();
-        client.read_to_string(&mut response).await.unwrap();
-        assert!(response.starts_with("HTTP/1.0 200"), "{response}");
     }
 
     #[tokio::test(start_paused = true)]

@@ -5,6 +5,7 @@
 mod access;
 mod blocking;
 mod boards;
+mod cancellation;
 mod changes;
 pub mod client;
 mod conflicts;

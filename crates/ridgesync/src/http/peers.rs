@@ -1,10 +1,13 @@
 //! Meetings, sessions and live peers.
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
+use axum::{Extension, Json};
 
+use super::cancellation::respond_while_connected;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, QueryString};
+use super::socket::SocketObserver;
 use super::state::ApiState;
 use super::types::{LinkDayList, LinksQuery, PeerList, PeersRequest, SessionList, SyncRequest};
 use crate::{Error, Node, SyncOptions, SyncReport};
@@ -13,8 +16,9 @@ use crate::{Error, Node, SyncOptions, SyncReport};
 #[utoipa::path(post, path = "/v1/sync", request_body = SyncRequest, responses((status = OK, body = SyncReport)))]
 pub(super) async fn sync_with_peer(
     State(state): State<ApiState>,
+    Extension(socket): Extension<SocketObserver>,
     JsonBody(request): JsonBody<SyncRequest>,
-) -> ApiResult<Json<SyncReport>> {
+) -> Response {
     let options = SyncOptions {
         relay: request.relay.unwrap_or(true),
         names: request.names,
@@ -24,8 +28,11 @@ pub(super) async fn sync_with_peer(
         courier: request.courier,
         keep_closed: request.keep_closed,
     };
-    let meeting = state.node.sync_and_join(&request.address, &request.join, options);
-    Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
+    let run_meeting = async move {
+        let meeting = state.node.sync_and_join(&request.address, &request.join, options);
+        Ok(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??)
+    };
+    respond_while_connected(socket, run_meeting).await
 }
 
 /// Lists the open sessions with their progress.

@@ -1,64 +1,42 @@
-//! A client's socket, and telling a client that has gone from one that has only ended its sending side.
+//! A client's socket, which hyper reads and writes while a handler can wait for the end of its stream.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Unread data keeps a socket readable, so the end of its stream is polled.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Every HTTP/1.1 client must skip an interim response that it does not expect (RFC 9110, 15.2).
-const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
+/// The stream that hyper owns.
+pub(super) struct SharedSocket(Arc<TcpStream>);
 
-/// The first byte of every response.
-const RESPONSE_START: &[u8] = b"H";
+/// A request extension that observes the client's socket, and can neither read nor write it.
+#[derive(Clone, Default)]
+pub(super) struct SocketObserver(Weak<TcpStream>);
 
-pub(super) struct ClientSocket {
-    stream: TcpStream,
-    /// Whether [`RESPONSE_START`] has been sent, and hyper has not written it yet.
-    is_response_started: AtomicBool,
-}
-
-impl From<TcpStream> for ClientSocket {
-    fn from(stream: TcpStream) -> Self {
-        Self { stream, is_response_started: AtomicBool::new(false) }
+impl SharedSocket {
+    pub(super) fn new(stream: TcpStream) -> (Self, SocketObserver) {
+        let stream = Arc::new(stream);
+        let observer = SocketObserver(Arc::downgrade(&stream));
+        (Self(stream), observer)
     }
 }
 
-/// A stream for hyper that leaves the socket accessible to [`wait_for_disconnect`].
-pub(super) struct SharedSocket(pub Arc<ClientSocket>);
-
-/// Returns once the client has closed `socket`. No response may be written meanwhile.
-///
-/// A close and a half-close both arrive as the end of the stream. Only after a close is further data answered by a
-/// reset, so this sends an interim response if `allows_interim_response`. HTTP/1.0 does not, and gets the first byte
-/// of its response early.
-pub(super) async fn wait_for_disconnect(socket: Option<Arc<ClientSocket>>, allows_interim_response: bool) {
-    let Some(ClientSocket { stream: socket, is_response_started }) = socket.as_deref() else {
-        return std::future::pending().await;
-    };
-    loop {
-        tokio::time::sleep(POLL_INTERVAL).await;
-        match socket.ready(Interest::READABLE).await {
-            Ok(readiness) if !readiness.is_read_closed() => {}
-            _ => break,
+impl SocketObserver {
+    /// Returns once the client has closed the connection or its sending side. Only a write can tell those apart.
+    pub(super) async fn wait_for_end_of_stream(&self) {
+        let Some(stream) = self.0.upgrade() else { return std::future::pending().await };
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            if !stream.ready(Interest::READABLE).await.is_ok_and(|readiness| !readiness.is_read_closed()) {
+                return;
+            }
         }
-    }
-    let probe = if allows_interim_response { INTERIM_RESPONSE } else { RESPONSE_START };
-    let is_broken = match socket.try_write(probe) {
-        Ok(length) => {
-            is_response_started.store(!allows_interim_response, Ordering::Relaxed);
-            length < probe.len()
-        }
-        Err(error) => error.kind() != ErrorKind::WouldBlock,
-    };
-    while !is_broken && matches!(socket.take_error(), Ok(None)) {
-        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
 
@@ -69,8 +47,8 @@ impl AsyncRead for SharedSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.stream.poll_read_ready(context))?;
-            match self.0.stream.try_read_buf(buffer) {
+            ready!(self.0.poll_read_ready(context))?;
+            match self.0.try_read_buf(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result.map(drop)),
             }
@@ -88,14 +66,9 @@ impl AsyncWrite for SharedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        if slices.iter().any(|slice| !slice.is_empty())
-            && self.0.is_response_started.swap(false, Ordering::Relaxed)
-        {
-            return Poll::Ready(Ok(RESPONSE_START.len()));
-        }
         loop {
-            ready!(self.0.stream.poll_write_ready(context))?;
-            match self.0.stream.try_write_vectored(slices) {
+            ready!(self.0.poll_write_ready(context))?;
+            match self.0.try_write_vectored(slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -111,6 +84,6 @@ impl AsyncWrite for SharedSocket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(socket2::SockRef::from(&self.0.stream).shutdown(std::net::Shutdown::Write))
+        Poll::Ready(socket2::SockRef::from(&*self.0).shutdown(std::net::Shutdown::Write))
     }
 }

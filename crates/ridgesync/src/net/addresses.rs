@@ -1,6 +1,23 @@
-//! The addresses at which peers can reach a listener.
+//! The socket addresses of a peer, and those at which peers can reach a listener.
 
-use std::net::SocketAddr;
+use std::io;
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use tokio::sync::oneshot;
+
+/// Resolves `address`, which is `HOST:PORT`.
+///
+/// The system's lookup cannot be cancelled, and a runtime that is dropped waits for its blocking tasks. So the lookup
+/// has a detached thread, and a silent name server delays no shutdown.
+pub(super) async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
+    if let Ok(socket_address) = address.parse() {
+        return Ok(vec![socket_address]);
+    }
+    let ((sender, receiver), address) = (oneshot::channel(), address.to_owned());
+    let send_result = move || drop(sender.send(address.to_socket_addrs().map(Vec::from_iter)));
+    std::thread::Builder::new().name("ridgesync-lookup".into()).spawn(send_result)?;
+    receiver.await.map_err(io::Error::other)?
+}
 
 /// Expands an unspecified `listen_address` to the addresses of the interfaces that are up, except loopback ones and
 /// the link-local IPv6 ones, which a peer cannot dial without a scope.

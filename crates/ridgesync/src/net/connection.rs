@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+use super::addresses::resolve_address;
 use super::metered_stream::{ByteCounts, MeteredStream};
 use super::tls::{self, RevocationCheck};
 use crate::identity::{FleetTrust, Identity};
@@ -79,8 +80,8 @@ impl Endpoint {
     /// while the next ones start.
     pub(crate) async fn connect(&self, address: &str, connect_timeout: Duration) -> Result<Connection> {
         validate_address(address)?;
-        let socket_addresses = limit_duration(lookup_host(address), address, connect_timeout).await?;
-        self.connect_to_any(socket_addresses.collect(), address, connect_timeout).await
+        let socket_addresses = limit_duration(resolve_address(address), address, connect_timeout).await?;
+        self.connect_to_any(socket_addresses.into(), address, connect_timeout).await
     }
 
     async fn connect_to_any(

@@ -3,6 +3,7 @@
 //! The service type holds part of the fleet's fingerprint, so other fleets are not even listed. Records
 //! are only hints: the handshake decides who a peer is.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
@@ -22,6 +23,10 @@ const INTERFACE_CHECK_INTERVAL_S: u32 = 5;
 /// A browse queries after 0, 1, 3, 7 and so on seconds, up to once an hour. Starting it again at this interval keeps
 /// the gaps under a minute, so that a device which was out of range is found even if no address has changed.
 const BROWSE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// A new browse replays two events per cached device into a channel of 1,000, and a full channel ends it. Among more
+/// devices the browse therefore continues, and the responses to their queries announce those that return.
+const MAX_REPLAYED_DEVICE_COUNT: usize = 400;
 
 /// The wait before a daemon that failed is started again.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
@@ -51,6 +56,9 @@ struct Daemon {
     events: Receiver<ServiceEvent>,
     service_type: String,
     service_name: String,
+    /// The instance names in the daemon's cache.
+    cached_names: BTreeSet<String>,
+    has_reported_full_cache: bool,
 }
 
 impl Discovery {
@@ -73,11 +81,15 @@ impl Discovery {
     /// Waits for the next event. Cancel-safe.
     pub(crate) async fn wait_for_event(&mut self) -> DiscoveryEvent {
         loop {
-            let receive_event = async { self.daemon.as_ref()?.receive_event().await };
+            let is_running = self.daemon.is_some();
+            let receive_event = async { self.daemon.as_mut()?.receive_event().await };
             tokio::select! {
-                event = receive_event, if self.daemon.is_some() => match event {
+                event = receive_event, if is_running => match event {
                     Some(event) => return event,
-                    None => self.stop_daemon(RESTART_DELAY),
+                    None => {
+                        tracing::warn!("discovery has stopped; restarting it in {RESTART_DELAY:?}");
+                        self.stop_daemon(RESTART_DELAY);
+                    }
                 },
                 // The old daemon's goodbye must precede the new one's announcement.
                 Ok(()) = self.listen_error.changed() => self.stop_daemon(Duration::from_secs(1)),
@@ -129,17 +141,27 @@ impl Daemon {
             daemon.browse(&service_type)
         };
         let events = start_daemon().inspect_err(|_| drop(daemon.shutdown()))?;
-        Ok(Self { daemon, events, service_type, service_name })
+        Ok(Self {
+            daemon,
+            events,
+            service_type,
+            service_name,
+            cached_names: BTreeSet::new(),
+            has_reported_full_cache: false,
+        })
     }
 
     /// Replaces the browse. The daemon keeps its cache, and reports the devices in it again.
     fn restart_browse(mut self) -> mdns_sd::Result<Self> {
-        self.events = self.daemon.browse(&self.service_type)?;
+        if self.cached_names.len() <= MAX_REPLAYED_DEVICE_COUNT {
+            self.events = self.daemon.browse(&self.service_type)?;
+        }
         Ok(self)
     }
 
-    /// Waits for the next event. Returns `None` if the daemon has stopped. Cancel-safe.
-    async fn receive_event(&self) -> Option<DiscoveryEvent> {
+    /// Waits for the next event. Returns `None` if the daemon has stopped, or has ended the browse because its
+    /// channel was full. Cancel-safe.
+    async fn receive_event(&mut self) -> Option<DiscoveryEvent> {
         loop {
             let event = match self.events.recv_async().await.ok()? {
                 ServiceEvent::ServiceResolved(service) => {
@@ -151,7 +173,22 @@ impl Daemon {
                     addresses.truncate(MAX_ADDRESS_COUNT);
                     parse_device(&service.fullname).map(|device| DiscoveryEvent::Found(device, addresses))
                 }
-                ServiceEvent::ServiceRemoved(_, name) => parse_device(&name).map(DiscoveryEvent::Lost),
+                ServiceEvent::ServiceFound(_, name) => {
+                    self.cached_names.insert(name);
+                    None
+                }
+                ServiceEvent::ServiceRemoved(_, name) => {
+                    self.cached_names.remove(&name);
+                    parse_device(&name).map(DiscoveryEvent::Lost)
+                }
+                ServiceEvent::CacheFull(_) if !std::mem::replace(&mut self.has_reported_full_cache, true) => {
+                    let device_count = self.cached_names.len();
+                    tracing::warn!(
+                        device_count,
+                        "the discovery cache is full; neighbors are chosen among these devices"
+                    );
+                    None
+                }
                 _ => None,
             };
             if event.is_some() {

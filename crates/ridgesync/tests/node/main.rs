@@ -7,6 +7,10 @@ mod damage;
 mod identity;
 mod lifecycle;
 mod links;
+#[cfg(target_os = "linux")]
+mod namespaces;
+#[cfg(target_os = "linux")]
+mod network;
 mod recoveries;
 mod released_formats;
 mod repairs;

@@ -1,47 +1,12 @@
-//! Tests that need a process of their own: a small disk, a private network, or its memory figure.
+//! Tests that need a process of their own: a small disk, or its memory figure.
 
-use std::collections::BTreeSet;
 use std::fs;
 use std::io::Write;
-use std::process::Command;
 
 use ridgesync::core::RequestOutcome;
-use ridgesync::{Node, NodeConfig};
 
+use crate::namespaces::*;
 use crate::support::*;
-
-const CHILD_VARIABLE: &str = "RIDGESYNC_TEST_CHILD";
-
-/// New user, mount and network namespaces, in which an unprivileged user may mount and configure.
-const UNSHARE: [&str; 5] = ["unshare", "--user", "--map-root-user", "--mount", "--net"];
-
-/// Runs the current test again behind the command `prefix`. Returns true only in that child.
-fn enter_child_process(prefix: &[&str]) -> bool {
-    if std::env::var_os(CHILD_VARIABLE).is_some() {
-        return true;
-    }
-    let mut command = Command::new("env");
-    let test_name = std::thread::current().name().unwrap().to_owned();
-    command.args(prefix).arg(std::env::current_exe().unwrap()).env(CHILD_VARIABLE, "1");
-    let output = command.args([&test_name, "--exact", "--include-ignored", "--nocapture"]).output().unwrap();
-    let text = String::from_utf8_lossy(&output.stdout) + String::from_utf8_lossy(&output.stderr);
-    print!("{text}");
-    assert!(output.status.success() && text.contains("1 passed"));
-    false
-}
-
-/// Like [`enter_child_process`], in namespaces where only loopback exists. Fails on a system that does not permit them
-/// or lacks `ip`, so a caller has `#[ignore = "needs user namespaces"]`. `.ci/run` selects tests by that reason.
-fn enter_namespaces() -> bool {
-    if std::env::var_os(CHILD_VARIABLE).is_some() {
-        run_command(&["ip", "link", "set", "lo", "up"]);
-    }
-    enter_child_process(&UNSHARE)
-}
-
-fn run_command(words: &[&str]) {
-    assert!(Command::new(words[0]).args(&words[1..]).status().unwrap().success(), "{words:?}");
-}
 
 fn read_resident_bytes() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap();
@@ -110,65 +75,6 @@ async fn a_full_disk_drops_relay_data_first_and_recovers() {
         (Some(count + 101), 0)
     );
     run_command(&["umount", "--lazy", mount_point.to_str().unwrap()]);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "needs user namespaces"]
-async fn discovery_connects_a_camp_with_few_sessions_and_ignores_other_fleets() {
-    if !enter_namespaces() {
-        return;
-    }
-    let (fleet, other_fleet) = (Fleet::new(), Fleet::new());
-    let start =
-        async |config| Node::start(NodeConfig { is_discovery_enabled: true, ..config }).await.unwrap();
-    let foreign = start(other_fleet.configure("foreign")).await;
-    let mut nodes = Vec::new();
-    for index in 0..24 {
-        nodes.push(start(fleet.configure(&format!("tablet-{index}"))).await);
-    }
-    let board = create_board(&nodes[0]).await;
-    for node in &nodes {
-        node.change_replica_set(vec![board], vec![]).await.unwrap();
-    }
-    wait_until("all have joined", async || nodes.iter().all(|node| read_count(node, board) == Some(0))).await;
-    wait_until("each pair has at most one session, and each device four on average", async || {
-        let peers: Vec<Vec<_>> =
-            nodes.iter().map(|node| node.list_sessions().iter().map(|s| s.peer).collect()).collect();
-        let is_distinct = |peers: &Vec<_>| peers.iter().collect::<BTreeSet<_>>().len() == peers.len();
-        peers.iter().all(is_distinct) && peers.iter().map(Vec::len).sum::<usize>() <= 2 * 4 * nodes.len()
-    })
-    .await;
-
-    for node in nodes.split_off(6) {
-        node.shutdown().await.unwrap();
-    }
-    for node in &nodes {
-        commit_increments(node, board, 1, 0).await;
-    }
-    wait_until("the rest converge", async || nodes.iter().all(|node| read_count(node, board) == Some(6)))
-        .await;
-    let totals = foreign.get_status().await.unwrap().totals;
-    assert_eq!((totals.session_count, totals.rejected_connection_count), (0, 0));
-}
-
-/// The outage outlasts the records, and ends just after the query that follows a browse's start by 255 s.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "takes six minutes, and needs user namespaces"]
-async fn discovery_reconnects_after_an_outage_without_an_address_change() {
-    if !enter_namespaces() {
-        return;
-    }
-    let fleet = Fleet::new();
-    let start = async |name| {
-        Node::start(NodeConfig { is_discovery_enabled: true, ..fleet.configure(name) }).await.unwrap()
-    };
-    let nodes = [start("first").await, start("second").await];
-    wait_until("they connect", async || !nodes[0].list_sessions().is_empty()).await;
-    run_command(&["tc", "qdisc", "add", "dev", "lo", "root", "pfifo", "limit", "0"]);
-    tokio::time::sleep(std::time::Duration::from_secs(275)).await;
-    assert!(nodes[0].list_sessions().is_empty());
-    run_command(&["tc", "qdisc", "delete", "dev", "lo", "root"]);
-    wait_until("they reconnect", async || !nodes[0].list_sessions().is_empty()).await;
 }
 
 #[tokio::test]
