@@ -5,6 +5,8 @@ mod client;
 mod commands;
 mod directory;
 mod fields;
+#[cfg(feature = "fleet")]
+mod fleet_tools;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod glibc_malloc;
 mod input;
@@ -16,7 +18,6 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
-use ridgesync_fleet::command::FleetCommand;
 use serde_json::json;
 
 use crate::client::WithClient;
@@ -37,6 +38,7 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Start a small fleet of real processes, play a day's work on it, and check the promises
+    #[cfg(feature = "fleet")]
     Demo,
     /// Create a fleet: its certificate authority and device register
     Init(enrollment::FleetArguments),
@@ -85,28 +87,17 @@ enum Command {
     /// Declare transactions lost, so that those waiting for them can be shown
     WriteOff(WithClient<notice::WriteOffArguments>),
     /// Generate, run, simulate and check scenarios of a whole fleet
+    #[cfg(feature = "fleet")]
     #[command(subcommand)]
-    Fleet(FleetCommand),
+    Fleet(ridgesync_fleet::command::FleetCommand),
 }
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
-    let uses_mimalloc = match &command {
-        Command::Import(_) | Command::Export(_) => true,
-        Command::Fleet(
-            FleetCommand::Simulate(_) | FleetCommand::Campaign(_) | FleetCommand::PrepareCatchUp(_),
-        ) => true,
-        Command::Fleet(FleetCommand::Benchmark(arguments)) => !arguments.runs_node_in_process(),
-        _ => false,
-    };
-    if uses_mimalloc {
+    if matches!(command, Command::Import(_) | Command::Export(_)) {
         allocator::enable_mimalloc();
     }
-    let Some(result) = output::catch_print_panic(|| run_command(command)) else {
-        // The command did not finish, so this is the status of a process that SIGPIPE has ended.
-        return ExitCode::from(141);
-    };
-    match result {
+    match run_command(command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::ClosedPipe>() => ExitCode::SUCCESS,
         Err(error) => {
@@ -119,7 +110,8 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
-        Command::Demo => ridgesync_fleet::demo::run_demo(),
+        #[cfg(feature = "fleet")]
+        Command::Demo => fleet_tools::run_demo(),
         Command::Init(arguments) => enrollment::init_fleet(arguments),
         Command::Enroll(arguments) => enrollment::enroll_device(arguments),
         Command::Node(arguments) => node::run_node(arguments),
@@ -147,6 +139,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Devices(arguments) => enrollment::list_devices(arguments),
         Command::Revoke(arguments) => arguments.run(notice::revoke_device),
         Command::WriteOff(arguments) => arguments.run(notice::write_off_transactions),
-        Command::Fleet(command) => ridgesync_fleet::command::run_command(command),
+        #[cfg(feature = "fleet")]
+        Command::Fleet(command) => fleet_tools::run_fleet_command(command),
     }
 }

@@ -2,7 +2,6 @@
 
 use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
-use std::panic::{self, AssertUnwindSafe};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -42,27 +41,6 @@ pub fn write_stdout(write: impl FnOnce(&mut BufWriter<io::StdoutLock>) -> io::Re
         io::ErrorKind::BrokenPipe => ClosedPipe.into(),
         _ => anyhow::Error::new(error).context("cannot write to standard output"),
     })
-}
-
-/// Runs `command`, and returns `None` silently if a `println!` in it finds its pipe closed.
-///
-/// The fleet tools print that way. Unlike SIGPIPE, unwinding stops their child processes and removes their files.
-pub fn catch_print_panic<T>(command: impl FnOnce() -> T) -> Option<T> {
-    let is_closed_pipe =
-        |message: &str| message.starts_with("failed printing to std") && message.contains("pipe");
-    let default_hook = panic::take_hook();
-    panic::set_hook(Box::new(move |info| {
-        if !info.payload_as_str().is_some_and(is_closed_pipe) {
-            default_hook(info);
-        }
-    }));
-    match panic::catch_unwind(AssertUnwindSafe(command)) {
-        Ok(result) => Some(result),
-        Err(payload) if payload.downcast_ref::<String>().is_some_and(|message| is_closed_pipe(message)) => {
-            None
-        }
-        Err(payload) => panic::resume_unwind(payload),
-    }
 }
 
 /// Prints a warning to standard error.
