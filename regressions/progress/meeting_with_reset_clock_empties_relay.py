@@ -5,7 +5,7 @@ and expires with the correction.
 """
 
 from support.case import IS_CONTROL, check_condition
-from support.clocks import DAY_S, set_clocks_and_wait
+from support.clocks import DAY_S, EXPIRY_OPTIONS, set_clocks_and_wait
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create
@@ -17,7 +17,8 @@ archive, dispatcher = fleet.add_node("archive", is_archive=True), fleet.add_node
 board, relay_board = dispatcher.create_board("crew"), dispatcher.create_board("relay")
 dispatcher.commit_operations(build_create(board, "task"))
 complete_meeting(dispatcher, archive)
-tablet, relay = add_holder(fleet, "tablet", archive, board), add_holder(fleet, "relay", archive, relay_board)
+tablet = add_holder(fleet, "tablet", archive, board)
+relay = add_holder(fleet, "relay", archive, relay_board, options=EXPIRY_OPTIONS)
 complete_meeting(tablet, relay)
 dispatcher.commit_operations(build_create(board, "evacuate"))
 complete_meeting(dispatcher, archive)

@@ -6,9 +6,9 @@ Once: the download is dated by the last archive time from before the reset, so i
 import signal
 
 from support.case import IS_CONTROL, check_condition
-from support.clocks import DAY_S, set_clocks_and_wait
+from support.clocks import DAY_S, EXPIRY_OPTIONS, set_clocks_and_wait
 from support.fleet import Fleet
-from support.meetings import add_holder, complete_meeting
+from support.meetings import add_holder, complete_join, complete_meeting
 from support.operations import build_create
 
 OFFLINE_S = 8 * DAY_S
@@ -19,7 +19,11 @@ archive, dispatcher = fleet.add_node("archive", is_archive=True), fleet.add_node
 board, relay_board = dispatcher.create_board("crew"), dispatcher.create_board("relay")
 dispatcher.commit_operations(build_create(board, "task"))
 complete_meeting(dispatcher, archive)
-tablet, relay = add_holder(fleet, "tablet", archive, board), add_holder(fleet, "relay", archive, relay_board)
+tablet = add_holder(fleet, "tablet", archive, board)
+relay = fleet.add_node("relay", *EXPIRY_OPTIONS)
+# The first maintenance, which is otherwise due 5 s after the start, begins the neighborhood's first period.
+set_clocks_and_wait(fleet, 0)
+complete_join(relay, archive, relay_board)
 relay.kill(signal.SIGTERM)
 set_clocks_and_wait(fleet, OFFLINE_S)
 complete_meeting(tablet, archive)

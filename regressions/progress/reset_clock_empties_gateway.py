@@ -6,7 +6,7 @@ has downloaded for it (G7, B2, R1, R18, R19).
 import time
 
 from support.case import IS_CONTROL, check_condition
-from support.clocks import DAY_S, set_clocks_and_wait
+from support.clocks import DAY_S, EXPIRY_OPTIONS, set_clocks_and_wait
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create
@@ -15,7 +15,7 @@ RESET_OFFSET_S = 0 if IS_CONTROL else -30 * DAY_S
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
-dispatcher, gateway = fleet.add_node("dispatcher"), fleet.add_node("gateway")
+dispatcher, gateway = fleet.add_node("dispatcher"), fleet.add_node("gateway", *EXPIRY_OPTIONS)
 board = dispatcher.create_board()
 dispatcher.commit_operations(build_create(board, "task"))
 complete_meeting(dispatcher, archive)
