@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::items::{BoardMap, BoardState};
 use crate::state::{KnownCut, State};
 use crate::{
-    BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Entry, EntryRef, Notice, ReplicaError, SignedNotice,
+    BoardId, BoardSet, Cursor, Delivery, DeviceId, Dot, DotSet, Entry, EntryRef, Notice, ReplicaError,
+    SignedNotice,
 };
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
@@ -77,6 +78,11 @@ impl View {
     /// Whether any board is active or joining, other than those that this device keeps for its peers.
     pub fn has_own_boards(&self) -> bool {
         !(self.0.active.is_subset(&self.0.hidden) && self.0.joining.is_subset(&self.0.hidden))
+    }
+
+    /// The boards that clients have joined, and whose data has not arrived.
+    pub fn list_joining_boards(&self) -> BoardSet {
+        self.0.joining.difference(&self.0.hidden)
     }
 
     /// The items of `board`, or the reason why it cannot be read.

@@ -91,8 +91,12 @@ impl BoardState {
 
     /// The tasks that are on this board but not among its items, in the order of [`BoardState::items`].
     pub fn pending_tasks(&self) -> impl Iterator<Item = (&str, PendingTask)> {
-        let slots = self.slots.iter().filter(|slot| slot.is_pending()).take(self.pending_count);
-        slots.map(|slot| (slot.id(), slot.parse_shown().to_pending_task()))
+        self.pending_slots().map(|slot| (slot.id(), slot.parse_shown().to_pending_task()))
+    }
+
+    /// The slots of [`BoardState::pending_tasks`].
+    pub fn pending_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter().filter(|slot| slot.is_pending()).take(self.pending_count)
     }
 
     /// The names of the fields of the item `id` whose latest values have not arrived, ascending.
@@ -233,6 +237,12 @@ impl BoardState {
         if !self.slots.is_same_allocation(&earlier.slots) {
             self.slots.visit_changed_slots(&earlier.slots, visit);
         }
+    }
+
+    /// For each key whose slot may differ in `other`, ascending, its slot here and there. It skips what the two states
+    /// share, so it takes time in proportion to the writes since one was a clone of the other.
+    pub fn diff<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Option<&'a Slot>, Option<&'a Slot>)> {
+        self.slots.diff(&other.slots)
     }
 
     /// Appends `slot`. Fails unless its key exceeds all others.
@@ -401,7 +411,7 @@ pub(crate) fn strip_suffix(id: &[u8]) -> Option<&[u8]> {
 
 impl PartialEq for BoardState {
     fn eq(&self, other: &Self) -> bool {
-        self.slots.is_same_allocation(&other.slots) || self.slots().eq(other.slots())
+        self.is_same_allocation(other) || self.diff(other).all(|(slot, other_slot)| slot == other_slot)
     }
 }
 

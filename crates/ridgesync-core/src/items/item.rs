@@ -194,7 +194,8 @@ impl SlotData<'_> {
             }
     }
 
-    pub(crate) fn to_item(&self) -> Item {
+    /// The fields and counts. Call it on the result of [`Slot::parse_shown`].
+    pub fn to_item(&self) -> Item {
         Item {
             fields: (self.content.fields.iter())
                 .filter_map(|field| Some((to_str(field.name).to_owned(), field.value.to_value()?)))
@@ -218,7 +219,8 @@ impl SlotData<'_> {
         }
     }
 
-    pub(super) fn to_pending_task(&self) -> PendingTask {
+    /// The known values of a pending slot, and what it waits for. Call it on the result of [`Slot::parse_shown`].
+    pub fn to_pending_task(&self) -> PendingTask {
         let absent = &self.content.absent;
         let boards: BTreeSet<BoardId> = absent.iter().map(|field| field.address.board).collect();
         let get_field_name = |field: &AbsentField<'_>| match Target::parse(field.name) {

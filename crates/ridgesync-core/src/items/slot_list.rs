@@ -57,6 +57,26 @@ pub(super) struct Position {
     is_occupied: bool,
 }
 
+/// The end of a [`SlotList`]: a part of one chunk, and the chunks after it.
+struct Remainder<'a> {
+    slots: &'a [KeyedSlot],
+    chunks: &'a [Arc<Vec<KeyedSlot>>],
+}
+
+impl<'a> Remainder<'a> {
+    fn peek(&self) -> Option<&'a KeyedSlot> {
+        self.slots.first().or_else(|| self.chunks.first()?.first())
+    }
+
+    /// Removes the slot that [`Remainder::peek`] has returned.
+    fn pop(&mut self) -> &'a Slot {
+        if self.slots.is_empty() {
+            (self.slots, self.chunks) = (&self.chunks[0], &self.chunks[1..]);
+        }
+        &self.slots.split_off_first().expect("no chunk is empty").slot
+    }
+}
+
 impl SlotList {
     pub fn len(&self) -> usize {
         self.length
@@ -194,6 +214,32 @@ impl SlotList {
                 }
             }
         }
+    }
+
+    /// For each key whose slot is not one allocation in both lists, ascending, its slot here and in `other`.
+    pub fn diff<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (Option<&'a Slot>, Option<&'a Slot>)> {
+        let [mut left, mut right] = [self, other].map(|list| Remainder { slots: &[], chunks: &list.chunks });
+        std::iter::from_fn(move || {
+            loop {
+                if left.slots.is_empty() && right.slots.is_empty() {
+                    let pairs = left.chunks.iter().zip(right.chunks);
+                    let shared_count = pairs.take_while(|(left, right)| Arc::ptr_eq(left, right)).count();
+                    (left.chunks, right.chunks) =
+                        (&left.chunks[shared_count..], &right.chunks[shared_count..]);
+                }
+                let order = match (left.peek(), right.peek()) {
+                    (None, None) => return None,
+                    (Some(_), None) => Ordering::Less,
+                    (None, Some(_)) => Ordering::Greater,
+                    (Some(first), Some(second)) if first.slot.is_same_allocation(&second.slot) => {
+                        _ = (left.pop(), right.pop());
+                        continue;
+                    }
+                    (Some(first), Some(second)) => first.compare_key(second.prefix, second.slot.key()),
+                };
+                return Some((order.is_le().then(|| left.pop()), order.is_ge().then(|| right.pop())));
+            }
+        })
     }
 
     pub fn is_same_allocation(&self, other: &Self) -> bool {
