@@ -1,6 +1,9 @@
 //! A typed, blocking client of the API.
 
+mod queries;
+
 use std::io::{self, BufRead, BufReader};
+use std::marker::PhantomData;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fmt, fs};
@@ -105,7 +108,7 @@ impl Client {
         Ok(Self::new(address.trim(), &token))
     }
 
-    /// Limits the duration of each request other than a change stream. By default there is no limit.
+    /// Limits the duration of each request other than an event stream. By default there is no limit.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: Some(timeout), ..self }
     }
@@ -304,9 +307,7 @@ impl Client {
 
     /// `GET /v1/changes`
     pub fn open_changes(&self, query: &ChangesQuery) -> Result<ChangeStream> {
-        let reader =
-            self.send_request(Method::GET, &format!("/v1/changes?{}", encode_query(query)), &[], None)?;
-        Ok(ChangeStream { lines: Some(BufReader::new(reader).lines()), address: self.address.clone() })
+        self.open_events(Method::GET, &format!("/v1/changes?{}", encode_query(query)), &[])
     }
 
     /// `POST /v1/sync`
@@ -385,6 +386,11 @@ impl Client {
         self.send_command(Method::PUT, "/v1/clock", &ClockRequest { offset_s })
     }
 
+    fn open_events<T>(&self, method: Method, path: &str, body: &[u8]) -> Result<EventStream<T>> {
+        let lines = Some(BufReader::new(self.send_request(method, path, body, None)?).lines());
+        Ok(EventStream { lines, address: self.address.clone(), event_type: PhantomData })
+    }
+
     fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         parse_response(&self.fetch_body(Method::GET, path, &[])?)
     }
@@ -445,16 +451,26 @@ impl fmt::Debug for Client {
     }
 }
 
-/// The events of `GET /v1/changes`. Blocks until the next one. Ends when the node stops, or after an error.
-pub struct ChangeStream {
+/// The events of `GET /v1/changes`.
+pub type ChangeStream = EventStream<ChangeEvent>;
+
+/// Server-sent events. Blocks until the next one. Ends when the node stops, or after an error.
+pub struct EventStream<T> {
     lines: Option<io::Lines<BufReader<BodyReader<'static>>>>,
     address: String,
+    event_type: PhantomData<fn() -> T>,
 }
 
-impl Iterator for ChangeStream {
-    type Item = Result<ChangeEvent>;
+impl<T: DeserializeOwned> Iterator for EventStream<T> {
+    type Item = Result<T>;
 
-    fn next(&mut self) -> Option<Self::Item> {
+    fn next(&mut self) -> Option<Result<T>> {
+        self.read_event()
+    }
+}
+
+impl<T> EventStream<T> {
+    fn read_event<Event: DeserializeOwned>(&mut self) -> Option<Result<Event>> {
         let mut lines = self.lines.take()?;
         let mut is_error_event = false;
         loop {

@@ -6,8 +6,15 @@ use serde::Serialize;
 /// Appends `"ID":{"fields":{..},"counters":{..}}`.
 pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
     write_key(output, slot.id().as_bytes());
+    output.push(b'{');
+    write_values(output, slot);
+    output.push(b'}');
+}
+
+/// Appends `"fields":{..},"counters":{..}`.
+pub(super) fn write_values(output: &mut Vec<u8>, slot: &Slot) {
     let slot = slot.parse_shown();
-    output.extend_from_slice(br#"{"fields":{"#);
+    output.extend_from_slice(br#""fields":{"#);
     for field in slot.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
         write_key(output, field.name);
         match field.value {
@@ -20,7 +27,7 @@ pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
         write_key(output, counter.name);
         write_json(output, &counter.value());
     }
-    output.extend_from_slice(b"}}");
+    output.push(b'}');
 }
 
 /// Appends `"key":` to an open object, after a comma unless it is the first key.
@@ -36,7 +43,7 @@ pub(super) fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)
     serde_json::to_writer(output, value).expect("scalars and lists of ids always serialize to memory");
 }
 
-fn write_text(output: &mut Vec<u8>, text: &[u8]) {
+pub(super) fn write_text(output: &mut Vec<u8>, text: &[u8]) {
     // Most text needs no escapes. This test has no early exit, so it vectorizes.
     let needs_escape = |byte: u8| !(b' '..0x80).contains(&byte) | (byte == b'"') | (byte == b'\\');
     if text.iter().fold(false, |found, &byte| found | needs_escape(byte)) {

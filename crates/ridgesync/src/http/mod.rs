@@ -1,6 +1,6 @@
 //! The local HTTP API and the web console: a thin layer over [`Node`](crate::Node). See `docs/reference/api.md`.
 //!
-//! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] holds the JSON bodies.
+//! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] and [`query_types`] hold the JSON bodies.
 
 mod access;
 mod blocking;
@@ -14,12 +14,16 @@ mod console;
 mod cut_json;
 mod devices;
 mod error;
+mod events;
 mod extract;
 mod history;
 mod item_json;
 mod maintenance;
 mod monitoring;
 mod peers;
+mod query;
+mod query_json;
+pub mod query_types;
 mod read;
 mod resolver;
 mod router;
@@ -31,6 +35,7 @@ pub mod types;
 
 use std::time::Duration;
 
+pub use query_json::format_query_result;
 pub use router::build_openapi;
 pub use server::ApiServer;
 

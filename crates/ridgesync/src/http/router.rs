@@ -13,8 +13,8 @@ use super::error::ApiError;
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
-    access, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers, read,
-    transactions,
+    access, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers, query,
+    read, transactions,
 };
 
 #[derive(utoipa::OpenApi)]
@@ -86,6 +86,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(devices::list_devices))
         .routes(routes!(devices::list_holders))
         .routes(routes!(read::read_snapshot))
+        .routes(routes!(query::run_query))
         .routes(routes!(changes::stream_changes))
         .routes(routes!(peers::sync_with_peer))
         .routes(routes!(peers::list_links))

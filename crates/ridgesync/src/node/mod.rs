@@ -9,6 +9,7 @@ mod joining;
 mod link_usage;
 mod listener;
 mod neighbors;
+mod queries;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -32,6 +33,7 @@ use crate::clock::Clock;
 use crate::history::HistoryIndex;
 use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
+use crate::query::QueryPermits;
 use crate::session::SessionHost;
 use crate::store::DirectoryLock;
 use crate::writer::Writer;
@@ -56,6 +58,7 @@ struct NodeState {
     live_peers: Mutex<BTreeMap<String, LivePeer>>,
     commit_count: AtomicU64,
     history_index: Arc<HistoryIndex>,
+    query_permits: QueryPermits,
     final_link_save: Once,
     _shutdown_guard: DropGuard,
 }
@@ -135,6 +138,7 @@ impl Node {
             live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
             history_index,
+            query_permits: QueryPermits::default(),
             final_link_save: Once::new(),
             _shutdown_guard: shutdown.drop_guard(),
         }));

@@ -8,6 +8,7 @@ mod history;
 mod history_causes;
 mod invalid_input;
 mod item_tags;
+mod live_queries;
 mod openapi;
 mod peers;
 mod queries;

@@ -21,7 +21,7 @@ pub fn list_operations() -> BTreeSet<String> {
 }
 
 /// Makes undescribed keys invalid in every nested object. The parts of an `allOf` stay open.
-fn forbid_undescribed_keys(value: &mut Value) {
+pub fn forbid_undescribed_keys(value: &mut Value) {
     let nested: Vec<&mut Value> = match value {
         Value::Array(elements) => elements.iter_mut().collect(),
         Value::Object(object) => {
@@ -44,7 +44,7 @@ fn forbid_undescribed_keys(value: &mut Value) {
     nested.into_iter().for_each(forbid_undescribed_keys);
 }
 
-fn validate(description: &Value, content: &Value, instance: &Value) -> Result<(), String> {
+pub fn validate(description: &Value, content: &Value, instance: &Value) -> Result<(), String> {
     let mut schema = content.as_object().unwrap().values().next().unwrap()["schema"].clone();
     schema["components"] = description["components"].clone();
     let (mut compiler, mut schemas) = (boon::Compiler::new(), boon::Schemas::new());
@@ -78,6 +78,10 @@ fn every_operation_matches_its_description() {
     ]);
     let conflict = device.client.list_conflicts(None).unwrap().remove(0);
     let precondition = json!({"board": board, "item": "line", "fields": {"title": "Cut line", "note": null}});
+    let conditions = json!([
+        {"field": "count", "op": "ne", "value": null},
+        {"field": "a", "op": "in", "value": [1, "1", true, null]},
+    ]);
     let mut requests = vec![
         ("GET /v1/conflicts", Value::Null),
         ("POST /v1/boards", json!({"name": "A", "request_id": "2"})),
@@ -88,6 +92,7 @@ fn every_operation_matches_its_description() {
         ("POST /v1/conflicts/accept", json!({"conflicts": [conflict.id]})),
         ("POST /v1/read", json!({"include_cut": true})),
         ("POST /v1/read", json!({"hashes_only": true, "boards": [board]})),
+        ("POST /v1/query", json!({"boards": [board], "where": conditions, "include_tags": true, "limit": 5})),
         ("POST /v1/sync", json!({"address": peer.get_listen_address(), "live": true})),
         ("PATCH /v1/peers", json!({"add": [{"address": peer.get_listen_address()}]})),
         ("POST /v1/notices", json!(notice)),

@@ -1,23 +1,21 @@
 //! Searches, filters and sorts the items of a board. These types are also the HTTP API's JSON.
 
-use std::borrow::Cow;
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Item, ItemKind, ItemTags, PendingTask, Slot, SlotData, Value, ValueRef};
+use ridgesync_core::items::{Item, ItemKind, ItemTags, PendingTask, Slot, Value, ValueRef};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::schemas;
-use crate::text::{Accents, Search, fold_text};
-use crate::{Error, Result};
+use super::condition::{Operator, Predicate};
+use super::selector::Selector;
+use super::values::{SortKey, list_fields};
+use crate::{Error, Result, schemas};
 
 /// The most items in one [`ItemPage`].
 pub const MAX_PAGE_SIZE: usize = 10_000;
 const DEFAULT_PAGE_SIZE: usize = 100;
-/// The hexadecimal digits of an id from `generateId` in the console.
-const GENERATED_ID_LENGTH: usize = 24;
 
 /// The most fields that [`summarize_fields`] returns, and the most values of each.
 pub const MAX_SUMMARY_LENGTH: usize = 100;
@@ -109,9 +107,7 @@ pub struct FieldSummary {
 /// Returns the page of `board` that `query` selects.
 pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<ItemPage> {
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-        return Err(Error::InvalidArgument(format!("limit {limit} is not between 1 and {MAX_PAGE_SIZE}")));
-    }
+    check_page_size(limit)?;
     if let (Some(after), Some(sort)) = (&query.after, &query.sort) {
         let message = format!("after {after:?} continues the order of ids: with sort {sort:?}, use offset");
         return Err(Error::InvalidArgument(message));
@@ -121,24 +117,20 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
         return Err(Error::InvalidArgument(message));
     }
     let (state, offset) = (view.get_board(board)?, query.offset.unwrap_or(0));
-    let mut search = Search::new(query.search.as_deref().unwrap_or_default());
-    let mut is_selected = |slot: &Slot, missing_fields: &[String]| {
-        passes_filter(slot, missing_fields, &query.filter)
-            && is_found(slot, missing_fields, query, &mut search)
-    };
+    let predicates = query
+        .filter
+        .iter()
+        .map(|(name, value)| Predicate::new(name, Operator::Eq, std::slice::from_ref(value)));
+    let mut selector =
+        Selector::new(query.kind, predicates.collect(), query.search.as_deref(), query.skip_generated_ids);
     let needs_all = query.sort.is_some() || query.descending || query.include_count;
     let has_pending = query.after.is_none() && offset == 0;
-    let pending: BTreeMap<_, _> = (state.pending_tasks().take_while(|_| has_pending))
-        .filter(|(_, task)| {
-            query.kind.is_none_or(|kind| (kind == ItemKind::Task) == task.counters.is_empty())
-        })
-        .filter(|(id, task)| {
-            state.get_slot(id.as_bytes()).is_some_and(|slot| is_selected(slot, &task.missing_fields))
-        })
-        .map(|(id, task)| (id.to_owned(), task))
+    let pending: BTreeMap<_, _> = (state.pending_slots().take_while(|_| has_pending))
+        .filter(|slot| selector.selects_pending(slot))
+        .map(|slot| (slot.id().to_owned(), slot.parse_shown().to_pending_task()))
         .collect();
     let mut matches: Vec<&Slot> = (state.slots_after(query.after.as_deref().unwrap_or_default()))
-        .filter(|slot| is_shown_as(slot, query.kind) && is_selected(slot, &[]))
+        .filter(|slot| selector.selects_shown(slot))
         .take(if needs_all { usize::MAX } else { offset.saturating_add(limit + 1) })
         .collect();
     match &query.sort {
@@ -191,117 +183,23 @@ pub fn summarize_fields(view: &View, board: BoardId, kind: Option<ItemKind>) -> 
     Ok(summaries.take(MAX_SUMMARY_LENGTH).collect())
 }
 
+pub(super) fn check_page_size(limit: usize) -> Result<()> {
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(Error::InvalidArgument(format!("limit {limit} is not between 1 and {MAX_PAGE_SIZE}")));
+    }
+    Ok(())
+}
+
 fn is_shown_as(slot: &Slot, kind: Option<ItemKind>) -> bool {
     slot.shown_kind().is_some_and(|shown| kind.is_none_or(|expected| expected == shown))
 }
 
-/// The fields that are not removed.
-fn list_fields<'a>(data: &SlotData<'a>) -> impl Iterator<Item = (&'a [u8], ValueRef<'a>)> {
-    let fields = data.content.fields.iter().map(|field| (field.name, field.value));
-    fields.filter(|(_, value)| *value != ValueRef::Null)
-}
-
-fn find_field<'a>(data: &SlotData<'a>, name: &str) -> ValueRef<'a> {
-    list_fields(data).find(|field| field.0 == name.as_bytes()).map_or(ValueRef::Null, |(_, value)| value)
-}
-
-fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
-    let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
-    counter.map(|counter| ValueRef::Int(counter.value()))
-}
-
-/// `2` matches `2.0` and `open` matches `Open`, but `Hùng` does not match `Hưng`. Each of `missing_fields` may match.
-fn passes_filter(slot: &Slot, missing_fields: &[String], filter: &BTreeMap<String, Option<Value>>) -> bool {
-    filter.iter().filter(|(name, _)| !missing_fields.contains(name)).all(|(name, expected)| {
-        let expected_key =
-            SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
-        let data = slot.parse_shown();
-        let count = find_count(&data, name);
-        let field = Some(find_field(&data, name)).filter(|value| *value != ValueRef::Null || count.is_none());
-        field.into_iter().chain(count).any(|value| {
-            SortKey::new(value, Accents::Keep) == expected_key
-                || expected.as_ref().is_some_and(|expected| expected.is_padded_form_of(value))
-        })
-    })
-}
-
-/// Applies `search` to the id, the counts and the field values of `slot`, except the outdated ones of `missing_fields`.
-fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: &mut Search) -> bool {
-    if search.is_empty() {
-        return true;
-    }
-    let data = slot.parse_shown();
-    let is_id_skipped = query.skip_generated_ids
-        && data.id.len() == GENERATED_ID_LENGTH
-        && data.id.iter().all(u8::is_ascii_hexdigit)
-        && query.search.as_deref().map(str::trim) != Some(slot.id());
-    let id = (!is_id_skipped).then(|| Cow::Borrowed(slot.id()));
-    let fields =
-        list_fields(&data).filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
-    let values = fields.map(|(_, value)| match value {
-        ValueRef::Text(text) => String::from_utf8_lossy(text),
-        other => serde_json::json!(other.to_value()).to_string().into(),
-    });
-    let counts = data.counters.iter().map(|counter| counter.value().to_string().into());
-    search.is_match(id.into_iter().chain(values).chain(counts))
-}
-
 /// The sort is stable, so equal values stay ascending by id.
 fn sort_slots(slots: &mut Vec<&Slot>, name: &str, is_descending: bool) {
-    let compute_key = |slot: &Slot| {
-        let data = slot.parse_shown();
-        match SortKey::new(
-            find_count(&data, name).unwrap_or_else(|| find_field(&data, name)),
-            Accents::Ignore,
-        )? {
-            SortKey::Text(text) => Some(SortKey::Text(build_natural_key(&text))),
-            key => Some(key),
-        }
-    };
-    let mut keyed: Vec<_> = slots.drain(..).map(|slot| (compute_key(slot), slot)).collect();
-    keyed.sort_by(|(left, _), (right, _)| match (left, right) {
-        (Some(left), Some(right)) => {
-            let order = left.partial_cmp(right).unwrap_or(Ordering::Equal);
-            if is_descending { order.reverse() } else { order }
-        }
-        _ => left.is_none().cmp(&right.is_none()),
-    });
+    let mut keyed: Vec<_> =
+        slots.drain(..).map(|slot| (SortKey::new(slot, name, is_descending), slot)).collect();
+    keyed.sort_by(|(left, _), (right, _)| left.compare(right));
     slots.extend(keyed.into_iter().map(|(_, slot)| slot));
-}
-
-/// Puts its length before each run of digits in `text`, so that `crew 9` sorts before `crew 13`.
-fn build_natural_key(text: &str) -> String {
-    let (mut key, mut rest) = (String::with_capacity(text.len() + 2), text);
-    while let Some(start) = rest.find(|character: char| character.is_ascii_digit()) {
-        let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
-        let digits = rest[start..end].trim_start_matches('0');
-        key.push_str(&rest[..start]);
-        key.extend(['0', u8::try_from(digits.len()).unwrap_or(u8::MAX).into()]);
-        key.push_str(digits);
-        rest = &rest[end..];
-    }
-    key + rest
-}
-
-#[derive(PartialEq, PartialOrd)]
-enum SortKey {
-    Bool(bool),
-    /// The integer part tells apart the 64-bit integers that round to one `f64`.
-    Number(f64, i128),
-    Text(String),
-}
-
-impl SortKey {
-    fn new(value: ValueRef<'_>, accents: Accents) -> Option<Self> {
-        Some(match value {
-            ValueRef::Null => return None,
-            ValueRef::Bool(value) => Self::Bool(value),
-            ValueRef::Int(value) => Self::Number(value as f64, value.into()),
-            ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
-            ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
-            ValueRef::Text(text) => Self::Text(fold_text(&String::from_utf8_lossy(text), accents)),
-        })
-    }
 }
 
 /// Serializes a value as JSON inside a string, since a query string has no nested objects.

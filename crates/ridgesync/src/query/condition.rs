@@ -1,0 +1,170 @@
+//! Conditions on one field or counter. These types are also the HTTP API's JSON.
+
+use std::cmp::Ordering;
+use std::mem::discriminant;
+
+use ridgesync_core::items::{SlotData, Value, ValueRef};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::values::{ValueKey, find_count, find_field};
+use crate::text::Accents;
+
+/// Every integer below this magnitude is exact as an `f64`.
+const MIN_INEXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+
+/// Compares a field or a counter with a value. `2` equals `2.0` and `open` equals `Open`, but `Hùng` is not `Hưng`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, expecting = "a condition with field, op and value")]
+pub struct Condition {
+    /// The name of a field or a counter.
+    pub field: String,
+    /// The comparison.
+    pub op: Operator,
+    /// A string, a number, a boolean, or `null` for an absent field. For `in`, a list of those.
+    #[schema(value_type = Value)]
+    pub value: Operand,
+}
+
+/// `ne` selects exactly the items that `eq` does not. `lt`, `le`, `gt` and `ge` select only values of the operand's type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Operator {
+    /// Equal.
+    Eq,
+    /// Not equal.
+    Ne,
+    /// Less.
+    Lt,
+    /// Less or equal.
+    Le,
+    /// Greater.
+    Gt,
+    /// Greater or equal.
+    Ge,
+    /// Equal to one value of a list.
+    In,
+}
+
+/// What a [`Condition`] compares with. `None` stands for an absent field.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged, try_from = "serde_json::Value")]
+pub enum Operand {
+    /// For every operator but `in`.
+    Value(Option<Value>),
+    /// For `in`.
+    List(Vec<Option<Value>>),
+}
+
+impl Condition {
+    /// Compares `field` with one `value`.
+    pub fn new(field: impl Into<String>, op: Operator, value: impl Into<Value>) -> Self {
+        Self { field: field.into(), op, value: Operand::Value(Some(value.into())) }
+    }
+
+    /// Selects the items whose `field` equals one of `values`.
+    pub fn any_of(field: impl Into<String>, values: impl IntoIterator<Item: Into<Value>>) -> Self {
+        let values = values.into_iter().map(|value| Some(value.into())).collect();
+        Self { field: field.into(), op: Operator::In, value: Operand::List(values) }
+    }
+
+    /// Fails with the reason if `value` does not fit `op`.
+    pub(super) fn check_operand(&self) -> Result<(), String> {
+        let is_ordering = !matches!(self.op, Operator::Eq | Operator::Ne | Operator::In);
+        let expected = match (&self.value, self.op) {
+            (Operand::Value(_), Operator::In) => Some("a list"),
+            (Operand::List(_), op) if op != Operator::In => Some("one value"),
+            (Operand::Value(None), _) if is_ordering => Some("a string, a number or a boolean"),
+            _ => None,
+        };
+        if let Some(expected) = expected {
+            let (value, op) = (serde_json::json!(self.value), serde_json::json!(self.op));
+            return Err(format!("is {value}: op {op} expects {expected}"));
+        }
+        self.value.as_slice().iter().try_for_each(|value| match value {
+            Some(Value::Float(number)) if !number.is_finite() => {
+                Err(format!("has {number}: expected a finite number"))
+            }
+            _ => Ok(()),
+        })
+    }
+}
+
+impl Operand {
+    /// The one value, or the list.
+    pub fn as_slice(&self) -> &[Option<Value>] {
+        match self {
+            Self::Value(value) => std::slice::from_ref(value),
+            Self::List(values) => values,
+        }
+    }
+}
+
+/// Unlike an untagged enum's, its error says which values are valid.
+impl TryFrom<serde_json::Value> for Operand {
+    type Error = serde_json::Error;
+
+    fn try_from(json: serde_json::Value) -> Result<Self, Self::Error> {
+        match json.is_array() {
+            true => serde_json::from_value(json).map(Self::List),
+            false => serde_json::from_value(json).map(Self::Value),
+        }
+    }
+}
+
+/// A [`Condition`], prepared for many items.
+#[derive(Debug)]
+pub(super) struct Predicate {
+    field: String,
+    op: Operator,
+    /// The operands other than `None`, ascending by key.
+    operands: Vec<(ValueKey, Value)>,
+    has_absent_operand: bool,
+}
+
+impl Predicate {
+    pub fn new(field: &str, op: Operator, values: &[Option<Value>]) -> Self {
+        let build_operand =
+            |value: &Value| Some((ValueKey::new(value.as_ref(), Accents::Keep)?, value.clone()));
+        let mut operands: Vec<_> = values.iter().flatten().filter_map(build_operand).collect();
+        operands.sort_by(|(left, _), (right, _)| left.compare(right));
+        Self { field: field.to_owned(), op, operands, has_absent_operand: values.contains(&None) }
+    }
+
+    pub fn field(&self) -> &str {
+        &self.field
+    }
+
+    /// If a field and a counter have the name, one of them must satisfy the comparison, and for `ne` both.
+    pub fn is_satisfied_by(&self, data: &SlotData<'_>) -> bool {
+        let is_found = match (find_field(data, &self.field), find_count(data, &self.field)) {
+            (None, None) => self.has_absent_operand,
+            (field, count) => field.into_iter().chain(count).any(|value| self.is_in_range(value)),
+        };
+        is_found != (self.op == Operator::Ne)
+    }
+
+    /// For `ne`, the range is that of `eq`.
+    fn is_in_range(&self, value: ValueRef<'_>) -> bool {
+        let Some(key) = ValueKey::new(value, Accents::Keep) else { return false };
+        let may_be_padded =
+            matches!(value, ValueRef::Float(bits) if f64::from_bits(bits).abs() >= MIN_INEXACT_INTEGER);
+        let compare = |(operand_key, operand): &(ValueKey, Value)| {
+            if may_be_padded && operand.is_padded_form_of(value) {
+                return Some(Ordering::Equal);
+            }
+            key.partial_cmp(operand_key).filter(|_| discriminant(&key) == discriminant(operand_key))
+        };
+        let is_expected = match self.op {
+            Operator::Eq | Operator::Ne | Operator::In => Ordering::is_eq,
+            Operator::Lt => Ordering::is_lt,
+            Operator::Le => Ordering::is_le,
+            Operator::Gt => Ordering::is_gt,
+            Operator::Ge => Ordering::is_ge,
+        };
+        if self.operands.len() > 1 && !may_be_padded {
+            return self.operands.binary_search_by(|(operand_key, _)| operand_key.compare(&key)).is_ok();
+        }
+        self.operands.iter().filter_map(compare).any(is_expected)
+    }
+}

@@ -1,0 +1,95 @@
+//! Reads the values of a slot by name, and orders them.
+
+use std::cmp::Ordering;
+
+use ridgesync_core::items::{Slot, SlotData, ValueRef};
+
+use crate::text::{Accents, fold_text};
+
+/// The fields that are not removed.
+pub(super) fn list_fields<'a>(data: &SlotData<'a>) -> impl Iterator<Item = (&'a [u8], ValueRef<'a>)> {
+    let fields = data.content.fields.iter().map(|field| (field.name, field.value));
+    fields.filter(|(_, value)| *value != ValueRef::Null)
+}
+
+pub(super) fn list_counts<'a>(data: &SlotData<'a>) -> impl Iterator<Item = (&'a [u8], i64)> {
+    data.counters.iter().map(|counter| (counter.name, counter.value()))
+}
+
+pub(super) fn find_field<'a>(data: &SlotData<'a>, name: &str) -> Option<ValueRef<'a>> {
+    let field = data.content.fields.iter().find(|field| field.name == name.as_bytes())?;
+    Some(field.value).filter(|value| *value != ValueRef::Null)
+}
+
+pub(super) fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
+    let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
+    counter.map(|counter| ValueRef::Int(counter.value()))
+}
+
+/// A value as it is compared: `2` equals `2.0`, and text is folded.
+#[derive(Clone, Debug, PartialEq, PartialOrd)]
+pub(super) enum ValueKey {
+    Bool(bool),
+    /// The integer part tells apart the 64-bit integers that round to one `f64`.
+    Number(f64, i128),
+    Text(String),
+}
+
+impl ValueKey {
+    pub fn new(value: ValueRef<'_>, accents: Accents) -> Option<Self> {
+        Some(match value {
+            ValueRef::Null => return None,
+            ValueRef::Bool(value) => Self::Bool(value),
+            ValueRef::Int(value) => Self::Number(value as f64, value.into()),
+            ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
+            ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
+            ValueRef::Text(text) => Self::Text(fold_text(&String::from_utf8_lossy(text), accents)),
+        })
+    }
+
+    /// Booleans, then numbers, then text. It is a total order, since stored numbers are finite.
+    pub fn compare(&self, other: &Self) -> Ordering {
+        self.partial_cmp(other).unwrap_or(Ordering::Equal)
+    }
+}
+
+/// The position of an item in the order of one counter or field. Items that lack it come last in both directions.
+#[derive(Clone, Debug, Default)]
+pub(super) struct SortKey {
+    value: Option<ValueKey>,
+    is_descending: bool,
+}
+
+impl SortKey {
+    pub fn new(slot: &Slot, name: &str, is_descending: bool) -> Self {
+        let data = slot.parse_shown();
+        let value = find_count(&data, name).or_else(|| find_field(&data, name));
+        let value = value.and_then(|value| ValueKey::new(value, Accents::Ignore)).map(|key| match key {
+            ValueKey::Text(text) => ValueKey::Text(build_natural_key(&text)),
+            key => key,
+        });
+        Self { value, is_descending }
+    }
+
+    pub fn compare(&self, other: &Self) -> Ordering {
+        match (&self.value, &other.value) {
+            (Some(left), Some(right)) if self.is_descending => right.compare(left),
+            (Some(left), Some(right)) => left.compare(right),
+            (left, right) => left.is_none().cmp(&right.is_none()),
+        }
+    }
+}
+
+/// Puts its length before each run of digits in `text`, so that `crew 9` sorts before `crew 13`.
+fn build_natural_key(text: &str) -> String {
+    let (mut key, mut rest) = (String::with_capacity(text.len() + 2), text);
+    while let Some(start) = rest.find(|character: char| character.is_ascii_digit()) {
+        let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
+        let digits = rest[start..end].trim_start_matches('0');
+        key.push_str(&rest[..start]);
+        key.extend(['0', u8::try_from(digits.len()).unwrap_or(u8::MAX).into()]);
+        key.push_str(digits);
+        rest = &rest[end..];
+    }
+    key + rest
+}
