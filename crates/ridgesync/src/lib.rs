@@ -5,7 +5,6 @@
 
 #![forbid(unsafe_code)]
 
-mod board_mirror;
 mod changes;
 mod clock;
 mod config;
@@ -17,15 +16,13 @@ pub mod http;
 mod identity;
 mod json;
 pub mod links;
-mod loss_marker;
-mod mirroring;
 mod net;
 mod node;
 pub mod query;
-mod recovery;
 mod schemas;
 mod session;
 mod status;
+mod storage;
 mod store;
 pub mod text;
 mod writer;
@@ -41,10 +38,10 @@ pub use identity::{
 pub use json::{check_exact_numbers, check_unique_keys};
 pub use net::raise_descriptor_limit;
 pub use node::Node;
-pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;
 pub use status::{
     DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, TaskLocation,
     Totals, TransactionHolders, WaitingCounts,
 };
+pub use storage::{open_replica, open_replica_with};
 pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};

@@ -2,10 +2,8 @@
 
 mod event_loop;
 mod request;
-mod unsaved_revocations;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
@@ -17,9 +15,9 @@ use tokio_util::sync::CancellationToken;
 use self::event_loop::EventLoop;
 pub(crate) use self::request::WriteContext;
 use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
-use self::unsaved_revocations::UnsavedRevocations;
 use crate::changes::Publisher;
 use crate::clock::Clock;
+use crate::storage::{Storage, StorageCounts, UnsavedRevocations};
 use crate::store::DirectoryLock;
 use crate::{Error, Result};
 
@@ -27,17 +25,10 @@ use crate::{Error, Result};
 pub(crate) struct Writer {
     requests: mpsc::Sender<Request>,
     pub publisher: Arc<Publisher>,
-    pub counts: Arc<WriterCounts>,
+    pub counts: Arc<StorageCounts>,
     pub unsaved_revocations: Arc<UnsavedRevocations>,
     peer_names: Mutex<BTreeMap<DeviceId, String>>,
     exit: tokio::sync::Mutex<Option<oneshot::Receiver<Result<()>>>>,
-}
-
-/// Counts since the thread started.
-#[derive(Default)]
-pub(crate) struct WriterCounts {
-    pub flush_count: AtomicU64,
-    pub damage_count: AtomicU64,
 }
 
 impl Writer {
@@ -54,11 +45,11 @@ impl Writer {
         let (exit_sender, exit_receiver) = oneshot::channel();
         let run_thread = move || {
             let _shutdown_guard = shutdown.drop_guard();
-            match EventLoop::open(lock, config, clock) {
-                Ok(event_loop) => {
-                    let (publisher, counts) = (event_loop.publisher.clone(), event_loop.counts.clone());
-                    let _ = start_sender.send(Ok((publisher, counts, event_loop.load_peer_names())));
-                    let _ = exit_sender.send(event_loop.run(request_receiver));
+            match Storage::open(lock, config, clock.clone()) {
+                Ok(storage) => {
+                    let (publisher, counts) = (storage.publisher().clone(), storage.counts().clone());
+                    let _ = start_sender.send(Ok((publisher, counts, storage.load_peer_names())));
+                    let _ = exit_sender.send(EventLoop::new(storage, clock).run(request_receiver));
                 }
                 Err(error) => drop(start_sender.send(Err(error))),
             }
@@ -164,11 +155,5 @@ impl Writer {
         let (reply, receiver) = oneshot::channel();
         self.requests.send(build_request(reply)).map_err(|_| Error::ShutDown)?;
         receiver.await.map_err(|_| Error::ShutDown)?
-    }
-}
-
-impl WriterCounts {
-    fn count_damage(&self) {
-        self.damage_count.fetch_add(1, Ordering::Relaxed);
     }
 }

@@ -16,14 +16,14 @@ const KEPT_LENGTH: usize = 4 << 20;
 
 /// The records of the mirror, by kind.
 #[derive(Default)]
-pub(crate) struct MirrorContents<'a> {
+pub(super) struct MirrorContents<'a> {
     entries: Vec<EntryRef<'a>>,
     pub requests: BTreeMap<&'a [u8], &'a [u8]>,
     pub state: RecoveryState,
 }
 
 impl<'a> MirrorContents<'a> {
-    pub(crate) fn decode(bytes: &'a [u8]) -> Self {
+    pub(super) fn decode(bytes: &'a [u8]) -> Self {
         let (mut contents, mut records) = (Self::default(), Vec::new());
         for record in decode_mirror(bytes) {
             match record {
@@ -50,7 +50,7 @@ impl<'a> MirrorContents<'a> {
         Self { state: records.into_iter().collect(), ..contents }
     }
 
-    pub(crate) fn copy_entries(&self) -> Vec<Entry> {
+    pub(super) fn copy_entries(&self) -> Vec<Entry> {
         self.entries.iter().map(|entry| entry.to_entry()).collect()
     }
 }
@@ -59,7 +59,7 @@ impl<'a> MirrorContents<'a> {
 ///
 /// A kill or a power loss can fall between a commit and its mirror records, the file can be damaged, and earlier
 /// releases wrote fewer kinds of record.
-pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+pub(super) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
     store.borrow_mirror().reopen_if_changed();
     if store.borrow_mirror().is_complete() {
         return Ok(());
@@ -80,7 +80,7 @@ pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
 }
 
 /// Repeats an append that has failed. If it fails again, the last commits have only one copy, and so are not acknowledged.
-pub(crate) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+pub(super) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
     let has_failed = || !store.is_in_memory() && store.borrow_mirror().has_failed_append();
     match has_failed() && (complete_mirror(store, view).is_err() || has_failed()) {
         true => Err(StoreError::OutcomeUnknown("cannot write the second copy to the mirror".into())),
@@ -90,7 +90,7 @@ pub(crate) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), Store
 
 /// Drops the older records of a long mirror, once an archive has all of this device's entries. `archived` has those
 /// that peers have reported as archived, which a full disk can keep out of `view`.
-pub(crate) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> Result<(), StoreError> {
+pub(super) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> Result<(), StoreError> {
     if store.borrow_mirror().appended_length <= TRIM_LENGTH
         || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
         || !view.find_unarchived_own_dots().is_subset(archived)

@@ -11,15 +11,15 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{BoardSet, Replica};
 
+use super::mirroring::MirrorContents;
 use crate::DiskStore;
 use crate::files::{open_private_file, sync_parent_directory};
-use crate::mirroring::MirrorContents;
 use crate::store::{STORE_DIRECTORY_NAME, is_space_error, read_checksummed, read_mirror, write_checksummed};
 
 const FILE_NAME: &str = "lost-entries";
 
 /// Keeps the file equal to the state of a running replica.
-pub(crate) struct LossMarker {
+pub(super) struct LossMarker {
     /// The mirror's boards that the replica does not list. `None` if the mirror is unreadable.
     omitted_boards: Option<BoardSet>,
     /// Whether the file is durably empty.
@@ -29,7 +29,7 @@ pub(crate) struct LossMarker {
 }
 
 /// The boards that a rebuild from `store_directory` must not restore as empty. `None` stands for all boards.
-pub(crate) fn read_omitted_boards(store_directory: &Path) -> Option<BoardSet> {
+pub(super) fn read_omitted_boards(store_directory: &Path) -> Option<BoardSet> {
     match fs::read(store_directory.join(FILE_NAME)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Some(BoardSet::default()),
         content => postcard::from_bytes(read_checksummed(&mut Reader::new(&content.ok()?)).ok()?).ok(),
@@ -37,7 +37,7 @@ pub(crate) fn read_omitted_boards(store_directory: &Path) -> Option<BoardSet> {
 }
 
 /// Records durably that the log of `store` can lack entries on any board.
-pub(crate) fn set_loss_marker(store: &DiskStore) -> Result<(), StoreError> {
+pub(super) fn set_loss_marker(store: &DiskStore) -> Result<(), StoreError> {
     let Some(path) = get_marker_path(store) else { return Ok(()) };
     let create_empty_file = || {
         let file = open_private_file(&path)?;
@@ -54,7 +54,7 @@ pub(crate) fn set_loss_marker(store: &DiskStore) -> Result<(), StoreError> {
 
 impl LossMarker {
     /// `replica` must have nothing staged.
-    pub(crate) fn open(replica: &Replica<DiskStore>) -> Self {
+    pub(super) fn open(replica: &Replica<DiskStore>) -> Self {
         let store = replica.store();
         let is_outdated = get_marker_path(store).is_some_and(|path| !matches!(path.try_exists(), Ok(false)));
         let omitted_boards = match is_outdated {
@@ -69,7 +69,7 @@ impl LossMarker {
     }
 
     /// Sets the marker if the staged state of `replica` lacks entries.
-    pub(crate) fn update_before_flush(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
+    pub(super) fn update_before_flush(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
         if !self.is_set && replica.is_incomplete_archive() {
             self.is_outdated = true;
             set_loss_marker(replica.store())?;
@@ -80,7 +80,7 @@ impl LossMarker {
 
     /// Reduces the marker to the omitted boards, unless `replica` lacks entries. That needs no sync, and can fail: an
     /// outdated or torn file only omits more boards.
-    pub(crate) fn update_after_flush(&mut self, replica: &Replica<DiskStore>) {
+    pub(super) fn update_after_flush(&mut self, replica: &Replica<DiskStore>) {
         let Some(boards) = &mut self.omitted_boards else { return };
         let unnamed = replica.view().select_unnamed_boards(boards);
         self.is_outdated |= std::mem::replace(boards, unnamed).len() != boards.len();

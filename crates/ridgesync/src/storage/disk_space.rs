@@ -5,9 +5,9 @@ use std::path::Path;
 use ridgesync_core::DiskSpace;
 use ridgesync_core::store::StoreError;
 
-use super::EventLoop;
+use super::Storage;
 
-impl EventLoop {
+impl Storage {
     pub(super) fn report_disk_space(&mut self) -> Result<(), StoreError> {
         let (used_bytes, free_page_bytes) = self.store().reader().measure_pages()?;
         let (free_bytes, total_bytes) = measure_file_system(&self.lock.path).unwrap_or((u64::MAX, u64::MAX));

@@ -1,24 +1,50 @@
-//! The writer thread's response to a full disk, to failed reads and to damage.
+//! The response to a full disk, to failed reads and to damage.
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Delivery};
 
-use super::EventLoop;
-use crate::loss_marker::LossMarker;
-use crate::recovery::{rebuild_replica, remove_quarantine};
+use super::Storage;
+use super::loss_marker::LossMarker;
+use super::recovery::{rebuild_replica, remove_quarantine};
+use crate::Result;
 use crate::store::read_mirror_for_recovery;
-use crate::writer::request::Reply;
-use crate::{Error, Result};
 
 /// The database is scanned for bad sectors at this many failed reads, and at each doubling.
 const MIN_SCAN_FAILURE_COUNT: u64 = 2;
 
-impl EventLoop {
-    /// Fails the work that was rolled back, and removes the cause of `error` if it can. Returns an error
+/// What is known of the present store's faults.
+#[derive(Default)]
+pub(super) struct Failures {
+    /// The errors of readers and of upkeep, whose causes have not been examined.
+    reported_errors: Vec<StoreError>,
+    /// The last damage that an integrity check did not confirm.
+    unconfirmed_damage: Option<StoreError>,
+    read_failure_count: u64,
+    /// Whether a recovery has let the replica go on.
+    can_advance: bool,
+}
+
+impl Failures {
+    pub(super) fn has_reported_error(&self) -> bool {
+        !self.reported_errors.is_empty()
+    }
+
+    pub(super) fn take_reported_error(&mut self) -> Option<StoreError> {
+        self.reported_errors.pop()
+    }
+}
+
+impl Storage {
+    /// Makes [`Storage::run_urgent_unit`] fail with `error`, if that is from the present store.
+    pub(crate) fn report_error(&mut self, error: StoreError, generation: u64) {
+        if generation == self.generation && !self.failures.reported_errors.contains(&error) {
+            self.failures.reported_errors.push(error);
+        }
+    }
+
+    /// After a roll-back, removes the cause of `error` if it can, and returns whether the replica should advance. Fails
     /// only if the node cannot go on.
-    pub(super) fn handle_failure(&mut self, error: &StoreError) -> Result<()> {
-        let replies = self.take_replies();
-        (self.needs_advance, self.needs_merge) = (false, false);
+    pub(crate) fn recover_from(&mut self, error: &StoreError) -> Result<bool> {
         // Dropping damaged entries can need space, and dropping relay data can find damage.
         let result = self.remove_cause(error).or_else(|second_error| match second_error {
             StoreError::Full | StoreError::DamagedEntries(_) if second_error != *error => {
@@ -26,22 +52,32 @@ impl EventLoop {
             }
             _ => Err(second_error),
         });
-        let result = match result {
+        match result {
             Err(StoreError::Damaged(cause)) => {
                 self.counts.count_damage();
-                self.rebuild(&cause)
+                self.rebuild(&cause)?;
             }
-            Err(error) => {
-                tracing::error!(%error, "an operation on the store failed");
-                Ok(())
-            }
-            Ok(()) => Ok(()),
-        };
-        if result.is_ok() {
+            Err(error) => tracing::error!(%error, "an operation on the store failed"),
+            Ok(()) => {}
+        }
+        self.publish(Vec::new());
+        Ok(std::mem::take(&mut self.failures.can_advance))
+    }
+
+    /// Gives the space of the database's free pages to the other files. That lets relaying fill the disk again.
+    pub(crate) fn deallocate_free_pages(&mut self) {
+        if let Err(error) = self.store().deallocate_free_pages() {
+            tracing::debug!(%error, "cannot deallocate the database's free pages");
+        }
+    }
+
+    /// If the store is in memory and the disk has space again, repeats the rebuild and returns true.
+    pub(crate) fn move_store_to_disk(&mut self) -> Result<bool> {
+        if self.store().can_move_to_disk() {
+            self.rebuild("the disk has space again")?;
             self.publish(Vec::new());
         }
-        replies.into_iter().for_each(|reply| drop(reply.send(Err(Error::Store(error.clone())))));
-        result
+        Ok(std::mem::take(&mut self.failures.can_advance))
     }
 
     fn remove_cause(&mut self, error: &StoreError) -> Result<(), StoreError> {
@@ -55,23 +91,23 @@ impl EventLoop {
                 }
                 self.ingest(Delivery::Damaged(range))?;
                 self.flush()?;
-                self.needs_advance = true;
+                self.failures.can_advance = true;
                 Ok(())
             }
             // A rebuild drops the trimmed entries and ends every session, so the damage must be found twice.
             StoreError::Damaged(_)
-                if self.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) =>
+                if self.failures.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) =>
             {
                 self.store().reader().release_memory();
                 self.store().check_integrity()?;
                 tracing::warn!(%error, "a read failed its check, but the store is intact");
-                self.needs_advance = true;
+                self.failures.can_advance = true;
                 Ok(())
             }
             StoreError::Unreadable(_) => {
-                self.read_failure_count += 1;
-                if self.read_failure_count.is_power_of_two()
-                    && self.read_failure_count >= MIN_SCAN_FAILURE_COUNT
+                self.failures.read_failure_count += 1;
+                if self.failures.read_failure_count.is_power_of_two()
+                    && self.failures.read_failure_count >= MIN_SCAN_FAILURE_COUNT
                     && self.store().has_bad_sectors()
                 {
                     return Err(StoreError::Damaged("the database has bad sectors".into()));
@@ -126,19 +162,6 @@ impl EventLoop {
         }
     }
 
-    /// Repeats the rebuild that had no space. The work in progress fails, as it would have on the store in memory.
-    pub(super) fn move_store_to_disk(&mut self) -> Result<()> {
-        let replies = self.take_replies();
-        self.rebuild("the disk has space again")?;
-        self.publish(Vec::new());
-        replies.into_iter().for_each(|reply| drop(reply.send(Err(StoreError::Full.into()))));
-        Ok(())
-    }
-
-    fn take_replies(&mut self) -> Vec<Reply<()>> {
-        self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply)).collect()
-    }
-
     fn rebuild(&mut self, cause: &str) -> Result<()> {
         let view = self.replica().view();
         if let Some(Err(error)) = self.replica.take().map(|replica| replica.into_store().close_for_rebuild())
@@ -151,10 +174,9 @@ impl EventLoop {
         self.generation += 1;
         // The new store counts its commits from 0, and the caller publishes its state.
         self.published_commit_count = self.store().get_commit_count();
-        self.reported_errors = Vec::from_iter(self.complete_mirror().err());
-        (self.unconfirmed_damage, self.read_failure_count) = (None, 0);
+        let reported_errors = Vec::from_iter(self.complete_mirror().err());
+        self.failures = Failures { reported_errors, can_advance: true, ..Failures::default() };
         self.maintain_board_mirror();
-        self.needs_advance = true;
         Ok(())
     }
 }

@@ -22,7 +22,7 @@ pub(crate) struct UnsavedRevocations {
 }
 
 impl UnsavedRevocations {
-    pub(super) fn load(data_directory: &Path) -> Result<Self> {
+    pub(crate) fn load(data_directory: &Path) -> Result<Self> {
         let names = list_names(data_directory).map_err(Error::for_path("list", data_directory))?;
         let devices = names.iter().filter_map(|name| name.split('-').next()?.parse().ok().map(DeviceId));
         Ok(Self { data_directory: data_directory.to_owned(), devices: Mutex::new(devices.collect()) })

@@ -19,7 +19,7 @@ use crate::DiskStore;
 use crate::files::{is_file_at, open_private_file, replace_file_with};
 use crate::store::{convert_io_error, read_intact_content};
 
-pub(crate) const FILE_NAME: &str = "board-mirror";
+pub(super) const FILE_NAME: &str = "board-mirror";
 
 /// The file is written anew once its updates exceed the first one by this many bytes.
 const MIN_REWRITE_LENGTH: u64 = 1 << 20;
@@ -29,7 +29,7 @@ const MIN_OBSOLETE_LENGTH: u64 = 256 << 10;
 
 const BUFFER_LENGTH: usize = 64 << 10;
 
-pub(crate) struct BoardMirror {
+pub(super) struct BoardMirror {
     path: PathBuf,
     /// `None` until the file is known to hold a state of this run.
     content: Option<Content>,
@@ -62,7 +62,7 @@ impl Content {
 }
 
 /// An update that is in the file, with zeros in place of its last record.
-pub(crate) struct PreparedUpdate {
+pub(super) struct PreparedUpdate {
     view: View,
     dots: DotSet,
     last_record: Vec<u8>,
@@ -72,19 +72,19 @@ pub(crate) struct PreparedUpdate {
 }
 
 /// The state in the board mirror of `data_directory`, up to its first damaged record.
-pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Result<Option<View>, StoreError> {
+pub(super) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Result<Option<View>, StoreError> {
     Ok(decode_view(&read_intact_content(&data_directory.join(FILE_NAME))?, device))
 }
 
 /// The entries in the board mirror of `data_directory`, as far as it is readable. Their authors keep them too.
-pub(crate) fn read_mirrored_entries(data_directory: &Path) -> Vec<Entry> {
+pub(super) fn read_mirrored_entries(data_directory: &Path) -> Vec<Entry> {
     let bytes = read_intact_content(&data_directory.join(FILE_NAME)).unwrap_or_default();
     decode_entries(&bytes).map(EntryRef::to_entry).collect()
 }
 
 impl BoardMirror {
     /// If the file does not end with the replica's view, it is written anew, or on a full disk continued from its last state.
-    pub(crate) fn open(replica: &Replica<DiskStore>) -> Self {
+    pub(super) fn open(replica: &Replica<DiskStore>) -> Self {
         let mut mirror = Self {
             path: replica.store().directory_lock().path.join(FILE_NAME),
             content: None,
@@ -104,7 +104,7 @@ impl BoardMirror {
 
     /// Writes the update to the replica's staged state, if one is due. Fails if that state shows received data, and the update
     /// does not fit or its entries cannot be read. Otherwise a later update includes a failed one.
-    pub(crate) fn prepare_update(
+    pub(super) fn prepare_update(
         &mut self,
         replica: &Replica<DiskStore>,
     ) -> Result<Option<PreparedUpdate>, StoreError> {
@@ -124,7 +124,7 @@ impl BoardMirror {
     }
 
     /// Completes `update` if the database has committed its state, and removes it otherwise.
-    pub(crate) fn finish_update(&mut self, update: PreparedUpdate, is_committed: bool) {
+    pub(super) fn finish_update(&mut self, update: PreparedUpdate, is_committed: bool) {
         let Some(content) = &mut self.content else { return };
         if !is_committed {
             return self.remove_partial_update();
@@ -144,7 +144,7 @@ impl BoardMirror {
     }
 
     /// Makes the causal past of the latest commit durable, if need be in a new file. The mirror has the commit itself.
-    pub(crate) fn sync_received_data(&mut self, replica: &Replica<DiskStore>) {
+    pub(super) fn sync_received_data(&mut self, replica: &Replica<DiskStore>) {
         let Some(content) = self.content.as_mut().filter(|content| content.needs_sync) else { return };
         content.needs_sync = false;
         if content.file.sync_data().is_err()
@@ -155,13 +155,13 @@ impl BoardMirror {
     }
 
     /// Returns true once after an update has failed, or has made the file too long.
-    pub(crate) fn take_due_rewrite(&mut self) -> bool {
+    pub(super) fn take_due_rewrite(&mut self) -> bool {
         std::mem::take(&mut self.is_rewrite_due)
     }
 
     /// Writes the file anew if it does not hold the replica's view, has been removed, or has grown too long. If that fails,
     /// continues the file from its last state.
-    pub(crate) fn maintain_file(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
+    pub(super) fn maintain_file(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
         if replica.view().is_archive() {
             return Ok(());
         }
@@ -184,7 +184,7 @@ impl BoardMirror {
     }
 
     /// On a full disk, frees the space of the updates that later ones have replaced, and of the entries that are archived.
-    pub(crate) fn release_space(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
+    pub(super) fn release_space(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
         let (view, length) = (replica.view(), self.read_file_length() / MIN_OBSOLETE_LENGTH);
         let sizes = [length, view.boards().len() as u64, view.find_mirrored_dots().count_dots()];
         // Beside a store in memory, the file is the only durable copy.
@@ -193,7 +193,7 @@ impl BoardMirror {
     }
 
     /// Frees the space of the updates from `full_disk_offset` on. No more of that kind follow while the disk is full.
-    pub(crate) fn remove_full_disk_updates(&mut self, replica: &Replica<DiskStore>) {
+    pub(super) fn remove_full_disk_updates(&mut self, replica: &Replica<DiskStore>) {
         let Some(offset) = self.full_disk_offset.take() else { return };
         self.content = None;
         if let Err(error) = open_private_file(&self.path).and_then(|file| file.set_len(offset)) {

@@ -1,0 +1,211 @@
+//! The files of a data directory, and the recovery from their faults. docs/internals/storage.md describes them.
+
+mod board_mirror;
+mod disk_space;
+mod failures;
+mod loss_marker;
+mod mirroring;
+mod recovery;
+mod unsaved_revocations;
+mod upkeep;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Replica, ReplicaConfig};
+
+use self::board_mirror::{BoardMirror, read_mirrored_entries};
+use self::failures::Failures;
+use self::loss_marker::LossMarker;
+use self::mirroring::{complete_mirror, confirm_mirror};
+use self::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
+pub use self::recovery::{open_replica, open_replica_with};
+pub(crate) use self::unsaved_revocations::UnsavedRevocations;
+use crate::changes::{PublishedState, Publisher};
+use crate::clock::Clock;
+use crate::store::{DirectoryLock, MirrorVerifier};
+use crate::{DiskStore, Result};
+
+/// A replica on its data directory. It owns durability: a view is published only after the store has synced it, and a
+/// commit is confirmed only once a second file has it.
+pub(crate) struct Storage {
+    /// `None` only while the store is rebuilt, or after that has failed.
+    replica: Option<Replica<DiskStore>>,
+    config: ReplicaConfig,
+    lock: DirectoryLock,
+    clock: Arc<Clock>,
+    publisher: Arc<Publisher>,
+    counts: Arc<StorageCounts>,
+    /// The number of rebuilds. What a session has read from an earlier store is void.
+    generation: u64,
+    published_commit_count: u64,
+    failures: Failures,
+    mirror_verifier: Option<MirrorVerifier>,
+    /// The own entries that peers have reported as archived in this run, whether or not the store has recorded that.
+    archived_own_dots: DotSet,
+    board_mirror: BoardMirror,
+    loss_marker: LossMarker,
+    pending_salvage: PendingSalvage,
+    unsaved_peer_names: Vec<(DeviceId, String)>,
+}
+
+/// Counts since the start.
+#[derive(Default)]
+pub(crate) struct StorageCounts {
+    pub flush_count: AtomicU64,
+    pub damage_count: AtomicU64,
+}
+
+impl StorageCounts {
+    fn count_damage(&self) {
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+impl Storage {
+    /// Recovers from any damage that prevents the start, and publishes the first view.
+    pub(crate) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
+        let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
+        let counts =
+            StorageCounts { damage_count: u64::from(was_damaged).into(), ..StorageCounts::default() };
+        let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
+        // Whatever the first view shows must have its second copy. `resume_upkeep` reports a failure.
+        let _ = complete_mirror(replica.store(), &replica.view());
+        Ok(Self {
+            board_mirror: BoardMirror::open(&replica),
+            publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
+            published_commit_count: replica.store().get_commit_count(),
+            loss_marker: LossMarker::open(&replica),
+            replica: Some(replica),
+            config,
+            lock,
+            clock,
+            counts: Arc::new(counts),
+            generation: 0,
+            failures: Failures::default(),
+            mirror_verifier,
+            archived_own_dots: DotSet::new(),
+            pending_salvage: PendingSalvage::default(),
+            unsaved_peer_names: Vec::new(),
+        })
+    }
+
+    pub(crate) fn publisher(&self) -> &Arc<Publisher> {
+        &self.publisher
+    }
+
+    pub(crate) fn counts(&self) -> &Arc<StorageCounts> {
+        &self.counts
+    }
+
+    pub(crate) fn generation(&self) -> u64 {
+        self.generation
+    }
+
+    /// Whether a write has lacked space since the reserve was last allocated.
+    pub(crate) fn is_full(&self) -> bool {
+        self.store().is_full()
+    }
+
+    /// The names are only labels, so damaged ones are left out.
+    pub(crate) fn load_peer_names(&self) -> Vec<(DeviceId, String)> {
+        self.store().load_peer_names().unwrap_or_default()
+    }
+
+    /// The next maintenance stores `name`.
+    pub(crate) fn record_peer_name(&mut self, device: DeviceId, name: String) {
+        self.unsaved_peer_names.push((device, name));
+    }
+
+    /// Like [`Storage::flush`], for local writes: the received data that they follow gets a synced second copy too.
+    pub(crate) fn flush_commits(&mut self) -> Result<(), StoreError> {
+        self.flush()?;
+        self.sync_board_mirror();
+        Ok(())
+    }
+
+    /// Succeeds if the flushed commits have their second copy, and so may be acknowledged.
+    pub(crate) fn confirm_commits(&mut self) -> Result<(), StoreError> {
+        let view = self.replica().view();
+        confirm_mirror(self.store(), &view)
+    }
+
+    pub(crate) fn ingest(&mut self, delivery: Delivery) -> Result<(), StoreError> {
+        if let Delivery::Damaged(range) = delivery {
+            tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
+            self.counts.count_damage();
+            let (mut entries, now) = (read_mirrored_entries(&self.lock.path), self.clock.now());
+            entries.retain(|entry| (range.first_dot()..=range.last_dot()).contains(&entry.dot));
+            self.replica().ingest(delivery, now)?;
+            return self.replica().ingest(Delivery::Recovered(entries), now);
+        }
+        if let Delivery::Archived(cut) = &delivery {
+            self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
+        }
+        let now = self.clock.now();
+        self.replica().ingest(delivery, now)
+    }
+
+    /// Makes the staged changes durable, and publishes them. Publishing wakes every session, so a flush that changed nothing publishes nothing.
+    pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
+        self.flush_with(false)
+    }
+
+    /// Like [`Storage::flush`], and also publishes the state that is not stored.
+    pub(crate) fn flush_and_publish(&mut self) -> Result<(), StoreError> {
+        self.flush_with(true)
+    }
+
+    fn flush_with(&mut self, always_publishes: bool) -> Result<(), StoreError> {
+        let now = self.clock.now();
+        let replica = self.replica.as_mut().expect("the writer ends when a rebuild fails");
+        restore_own_entries(replica, now)
+            .and_then(|()| self.loss_marker.update_before_flush(replica))
+            .inspect_err(|_| replica.roll_back())?;
+        let mut update = None;
+        let result = replica.flush_with(|replica| {
+            update = self.board_mirror.prepare_update(replica)?;
+            Ok(())
+        });
+        if let Some(update) = update {
+            self.board_mirror.finish_update(update, result.is_ok());
+        }
+        let changes = result?;
+        self.loss_marker.update_after_flush(replica);
+        let commit_count = self.store().get_commit_count();
+        let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
+        self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
+        let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
+        if has_committed || is_full_changed || always_publishes {
+            self.publish(changes);
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, changes: Vec<Change>) {
+        let generation = self.generation;
+        let published = build_published_state(self.replica(), generation);
+        self.publisher.publish(published, changes);
+    }
+
+    /// The replica, to stage changes. Only [`Storage::flush`] writes their second copies.
+    pub(crate) fn replica(&mut self) -> &mut Replica<DiskStore> {
+        self.replica.as_mut().expect("the writer ends when a rebuild fails")
+    }
+
+    fn store(&self) -> &DiskStore {
+        self.replica.as_ref().expect("the writer ends when a rebuild fails").store()
+    }
+}
+
+fn build_published_state(replica: &Replica<DiskStore>, generation: u64) -> PublishedState {
+    let store = replica.store();
+    PublishedState {
+        view: replica.view(),
+        reader: store.reader(),
+        generation,
+        is_disk_full: store.is_full(),
+        checkpoint_error: store.get_checkpoint_error(),
+    }
+}

@@ -1,0 +1,201 @@
+//! Replaces a damaged store, in whichever way the free space allows.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use ridgesync_core::store::{StoreError, Table};
+use ridgesync_core::{Entry, EntryRef, Replica, ReplicaConfig, Time, View};
+
+use super::refill::{Base, Recovery, Rows, borrow_rows, salvage_rows};
+use super::{PENDING_DIRECTORY_NAME, SALVAGE_DIRECTORY_NAME, remove_directory};
+use crate::files::{create_private_directory, sync_parent_directory};
+use crate::storage::board_mirror::read_board_mirror;
+use crate::storage::loss_marker::read_omitted_boards;
+use crate::store::{
+    DamagedStore, DirectoryLock, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror, is_space_error,
+    read_mirror_for_recovery,
+};
+use crate::{DiskStore, Error, Result};
+
+const QUARANTINE_DIRECTORY_NAME: &str = "quarantine";
+
+/// What all attempts of one rebuild share. Each attempt removes the store of the one before.
+struct Rebuild<'a> {
+    lock: &'a DirectoryLock,
+    config: &'a ReplicaConfig,
+    base: Base<'a>,
+    requests: Rows,
+    salvage_path: PathBuf,
+    now: Time,
+}
+
+/// Replaces the store, which must be closed, with a new one that holds what can be read of it. A running node
+/// passes its `last_view`, whose state and boards the damage has not reached.
+pub(in crate::storage) fn rebuild_replica(
+    lock: &DirectoryLock,
+    config: &ReplicaConfig,
+    cause: &str,
+    last_view: Option<&View>,
+    now: Time,
+) -> Result<Replica<DiskStore>> {
+    let [store_path, salvage_path, quarantine_path] =
+        [STORE_DIRECTORY_NAME, SALVAGE_DIRECTORY_NAME, QUARANTINE_DIRECTORY_NAME]
+            .map(|name| lock.path.join(name));
+    tracing::error!(cause, quarantine = %quarantine_path.display(), "rebuilding the store");
+    let set_aside = || {
+        remove_directory(&quarantine_path)?;
+        if salvage_path.try_exists()? {
+            return remove_directory(&store_path);
+        }
+        create_private_directory(&store_path)?;
+        rename_durably(&store_path, &salvage_path)
+    };
+    set_aside().map_err(Error::for_path("set aside", &store_path))?;
+
+    let damaged_store = DamagedStore::open(&salvage_path)?;
+    let requests = salvage_rows(&damaged_store, Table::Requests)?;
+    let mirrored_view = match last_view {
+        None => read_board_mirror(&lock.path, config.device)?,
+        Some(_) => None,
+    };
+    let base = last_view.map_or(mirrored_view.as_ref().map_or(Base::Store, Base::Mirrored), Base::Running);
+    let rebuild = Rebuild { lock, config, base, requests, salvage_path, now };
+    let result =
+        rebuild.begin_on_disk(base).and_then(|recovery| rebuild.copy_all_entries(recovery, &damaged_store));
+    if !is_full(&result) {
+        drop(damaged_store);
+        rebuild.move_salvage(result?, &quarantine_path)
+    } else if config.is_archive {
+        // An archive keeps `salvage` until an operator adds space.
+        rebuild.copy_all_entries(rebuild.begin_in_memory()?, &damaged_store)
+    } else {
+        rebuild.rebuild_full_tablet(damaged_store)
+    }
+}
+
+/// Frees the space of the store that the last rebuild has replaced.
+pub(in crate::storage) fn remove_quarantine(data_directory: &Path) {
+    if let Err(error) = remove_directory(&data_directory.join(QUARANTINE_DIRECTORY_NAME)) {
+        tracing::warn!(%error, "cannot remove the quarantined store");
+    }
+}
+
+impl Rebuild<'_> {
+    /// Starts a tablet that has no space for two stores with what the mirrors have.
+    fn rebuild_full_tablet(&self, damaged_store: DamagedStore) -> Result<Replica<DiskStore>> {
+        tracing::warn!(
+            "the disk has no space for two stores; the damaged store's entries follow when it has"
+        );
+        let mut result = self.recover_from_mirrors();
+        // Without a save point of its boards a store needs less space, if the log alone gives them again.
+        if is_full(&result)
+            && let Base::Running(view) | Base::Mirrored(view) = self.base
+        {
+            result = self.recover_from_log(view, &damaged_store);
+        }
+        if !is_full(&result) {
+            drop(damaged_store);
+            return self.defer_salvage(result?);
+        }
+        let (replica, records) = self.recover_in_memory(&damaged_store)?;
+        if matches!(self.base, Base::Store) || append_to_mirror(&self.lock.path, &records).is_err() {
+            return Ok(replica);
+        }
+        drop((replica, damaged_store));
+        tracing::warn!("deleting the damaged store, since the mirrors and the archives have all its entries");
+        remove_directory(&self.salvage_path)
+            .and_then(|()| create_private_directory(&self.salvage_path))
+            .map_err(Error::for_path("empty", &self.salvage_path))?;
+        let result = self.recover_from_mirrors();
+        if is_full(&result) { Ok(self.begin_in_memory()?.finish()?) } else { self.defer_salvage(result?) }
+    }
+
+    fn recover_from_mirrors(&self) -> Result<Replica<DiskStore>> {
+        Ok(self.begin_on_disk(self.base)?.finish()?)
+    }
+
+    /// Fails with [`StoreError::Full`] if the log lacks data that `view` shows.
+    fn recover_from_log(&self, view: &View, damaged_store: &DamagedStore) -> Result<Replica<DiskStore>> {
+        let replica = self.copy_all_entries(self.begin_on_disk(Base::Store)?, damaged_store)?;
+        if view.has_received_since(&replica.view()) { Err(StoreError::Full.into()) } else { Ok(replica) }
+    }
+
+    /// Also returns the records of the entries in `damaged_store` that the device must keep, and that the mirror lacks.
+    fn recover_in_memory(&self, damaged_store: &DamagedStore) -> Result<(Replica<DiskStore>, Vec<u8>)> {
+        let mut recovery = self.begin_in_memory()?;
+        let (view, mut records) = (recovery.replica.view(), Vec::new());
+        damaged_store.scan_entries(|mut entries| {
+            entries.retain(|entry| view.needs_salvaged_entry(entry.as_ref()));
+            for EntryRef { dot, stamp, body } in entries.iter().map(Entry::as_ref) {
+                MirrorRecord::Entry { dot, stamp, body }.encode(&mut records);
+            }
+            recovery.add_entries(entries)
+        })?;
+        Ok((recovery.finish()?, records))
+    }
+
+    fn copy_all_entries(
+        &self,
+        mut recovery: Recovery,
+        damaged_store: &DamagedStore,
+    ) -> Result<Replica<DiskStore>> {
+        // The reported boards and the arrivals describe the state of the running node.
+        if matches!(self.base, Base::Running(_)) {
+            recovery
+                .add_rows(Table::Baselines, borrow_rows(&salvage_rows(damaged_store, Table::Baselines)?))?;
+        }
+        damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
+        if self.config.is_archive
+            && damaged_store.has_all_entries(&read_mirror_for_recovery(&self.lock.path)?)
+        {
+            recovery.omitted_boards = read_omitted_boards(&self.salvage_path);
+        }
+        Ok(recovery.finish()?)
+    }
+
+    fn begin_on_disk(&self, base: Base<'_>) -> Result<Recovery> {
+        self.remove_store()?;
+        let store = DiskStore::open_locked(self.lock.clone(), self.config.device)?;
+        Ok(Recovery::begin(store, self.config, base, &self.requests, self.now)?)
+    }
+
+    fn begin_in_memory(&self) -> Result<Recovery> {
+        tracing::warn!("the disk has no space for a new store; the node only reads until it has");
+        self.remove_store()?;
+        let store = DiskStore::open_in_memory(self.lock.clone(), self.config.device, &self.salvage_path)?;
+        Ok(Recovery::begin(store, self.config, self.base, &self.requests, self.now)?)
+    }
+
+    fn remove_store(&self) -> Result<()> {
+        let store_path = self.lock.path.join(STORE_DIRECTORY_NAME);
+        remove_directory(&store_path).map_err(Error::for_path("remove", &store_path))
+    }
+
+    /// Leaves the damaged store to [`PendingSalvage`](super::PendingSalvage).
+    fn defer_salvage(&self, replica: Replica<DiskStore>) -> Result<Replica<DiskStore>> {
+        replica.store().release_reserve()?;
+        let directory = self.lock.path.join(PENDING_DIRECTORY_NAME);
+        create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
+        self.move_salvage(replica, &directory.join(format!("{:016x}", rand::random::<u64>())))
+    }
+
+    /// Ends the rebuild: no later start repeats it.
+    fn move_salvage(&self, replica: Replica<DiskStore>, target_path: &Path) -> Result<Replica<DiskStore>> {
+        rename_durably(&self.salvage_path, target_path)
+            .and_then(|()| sync_parent_directory(&self.salvage_path))
+            .map_err(Error::for_path("rename", &self.salvage_path))?;
+        if replica.store().is_full() && !self.config.is_archive {
+            remove_quarantine(&self.lock.path);
+        }
+        Ok(replica)
+    }
+}
+
+fn is_full<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Store(StoreError::Full)))
+        || matches!(result, Err(Error::Io { cause, .. }) if is_space_error(cause))
+}
+
+fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {
+    fs::rename(from, to).and_then(|()| sync_parent_directory(to))
+}

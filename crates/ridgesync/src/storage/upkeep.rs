@@ -1,0 +1,181 @@
+//! The work on the files that no commit waits for.
+
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{Delivery, Replica};
+
+use super::Storage;
+use super::board_mirror::BoardMirror;
+use super::mirroring::{complete_mirror, trim_mirror};
+use super::unsaved_revocations::read_unsaved_notices;
+use crate::{DiskStore, Result};
+
+/// Maintenance moves recent entries to their blocks if the next start would replay more than this.
+const IDLE_REPLAY_LENGTH: u64 = 256 << 10;
+
+impl Storage {
+    /// Continues what the last run has left unfinished.
+    pub(crate) fn resume_upkeep(&mut self) -> Result<(), StoreError> {
+        self.complete_mirror()?;
+        self.save_revocations()?;
+        self.resume_salvage()
+    }
+
+    /// Whether [`Storage::run_urgent_unit`] is known to have work.
+    pub(crate) fn has_urgent_work(&self) -> bool {
+        self.is_verifying_mirror() || self.failures.has_reported_error()
+    }
+
+    /// Whether the mirror that the start has adopted may still turn out to be damaged.
+    pub(crate) fn is_verifying_mirror(&self) -> bool {
+        self.mirror_verifier.is_some()
+    }
+
+    /// Runs one unit of the work that precedes all received data, and returns whether there was any.
+    pub(crate) fn run_urgent_unit(&mut self) -> Result<bool, StoreError> {
+        if let Some(error) = self.failures.take_reported_error() {
+            // Closes the replica's transaction, as a failure of its own would have.
+            self.flush()?;
+            return Err(error);
+        }
+        if self.board_mirror.take_due_rewrite() {
+            self.maintain_board_mirror();
+            return Ok(true);
+        }
+        let Some(verifier) = &mut self.mirror_verifier else { return Ok(false) };
+        if let Some(is_intact) = verifier.verify_part() {
+            self.mirror_verifier = None;
+            if !is_intact {
+                self.store().borrow_mirror().mark_incomplete();
+            }
+            self.complete_mirror()?;
+        }
+        Ok(true)
+    }
+
+    /// Checks, completes and trims the files, and tells the replica its free space. Nothing may be staged.
+    pub(crate) fn maintain_files(&mut self) -> Result<(), StoreError> {
+        self.store().restore_reserve();
+        self.store().reader().release_memory();
+        self.check_database_file()?;
+        self.maintain_board_mirror();
+        self.trim_mirror();
+        self.complete_mirror()?;
+        self.save_revocations()?;
+        if let Err(error) = self.resume_salvage() {
+            tracing::warn!(%error, "cannot copy the entries of a damaged store");
+        }
+        if !self.is_full() {
+            self.save_peer_names()?;
+        }
+        self.report_disk_space()
+    }
+
+    /// Whether [`Storage::merge_recent_entries`] should shorten the next start.
+    pub(crate) fn is_merge_due(&self) -> bool {
+        !self.is_full() && self.store().get_replay_length() > IDLE_REPLAY_LENGTH
+    }
+
+    /// Runs one unit, and returns whether another remains. Nothing may be staged.
+    pub(crate) fn merge_recent_entries(&mut self) -> Result<bool, StoreError> {
+        self.store().merge_recent_entries()
+    }
+
+    /// Looks for space on a full disk, and otherwise runs a deferred checkpoint. Nothing may be staged.
+    pub(crate) fn run_idle_unit(&mut self) -> Result<(), StoreError> {
+        if self.is_full() {
+            self.store().restore_reserve();
+            self.maintain_board_mirror();
+            self.save_revocations()?;
+            return self.flush();
+        }
+        self.store().run_deferred_checkpoint();
+        if self.publisher.get_state().checkpoint_error != self.store().get_checkpoint_error() {
+            self.publish(Vec::new());
+        }
+        Ok(())
+    }
+
+    /// Writes a save point and completes the mirrors. Fails only if a removed database cannot be rebuilt.
+    pub(crate) fn close(mut self) -> Result<()> {
+        if let Err(error) = self.check_database_file() {
+            self.replica().roll_back();
+            self.recover_from(&error)?;
+        }
+        // The save point only shortens the next start, so its failure is not the shutdown's.
+        if let Err(error) =
+            self.replica().save().and_then(|()| self.flush()).and_then(|()| self.save_peer_names())
+        {
+            tracing::warn!(%error, "cannot write a save point");
+        }
+        if let Err(error) = self.complete_mirror() {
+            tracing::warn!(%error, "cannot complete the mirror");
+        }
+        self.maintain_board_mirror();
+        self.sync_board_mirror();
+        Ok(())
+    }
+
+    pub(super) fn complete_mirror(&mut self) -> Result<(), StoreError> {
+        let view = self.replica().view();
+        complete_mirror(self.store(), &view)
+    }
+
+    pub(super) fn trim_mirror(&mut self) {
+        let view = self.replica().view();
+        if let Err(error) = trim_mirror(self.store(), &view, &self.archived_own_dots) {
+            tracing::warn!(%error, "cannot trim the mirror");
+        }
+    }
+
+    /// On a full disk the board mirror is written anew only to shorten it.
+    pub(super) fn maintain_board_mirror(&mut self) {
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        let maintain =
+            if replica.store().is_full() { BoardMirror::release_space } else { BoardMirror::maintain_file };
+        match maintain(board_mirror, replica) {
+            Err(error @ StoreError::DamagedEntries(_)) => self.report_error(error, self.generation),
+            Err(error) => {
+                tracing::warn!(%error, "cannot replace the board mirror; each maintenance tries again")
+            }
+            Ok(()) => {}
+        }
+    }
+
+    pub(super) fn sync_board_mirror(&mut self) {
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        board_mirror.sync_received_data(replica);
+    }
+
+    pub(super) fn borrow_board_mirror(&mut self) -> (&Replica<DiskStore>, &mut BoardMirror) {
+        (self.replica.as_ref().expect("the writer ends when a rebuild fails"), &mut self.board_mirror)
+    }
+
+    pub(super) fn resume_salvage(&mut self) -> Result<(), StoreError> {
+        let (view, directory) = (self.replica().view(), self.lock.path.clone());
+        let mut salvage = std::mem::take(&mut self.pending_salvage);
+        let result = salvage.resume(&directory, &view, &self.store().reader(), |delivery| {
+            self.ingest(delivery).and_then(|()| self.flush())
+        });
+        self.pending_salvage = salvage;
+        result
+    }
+
+    /// Once the disk has space, stores the revocations that failed to be stored, so that sessions pass them on.
+    pub(super) fn save_revocations(&mut self) -> Result<(), StoreError> {
+        if self.store().is_full() {
+            return Ok(());
+        }
+        let (view, mut notices) = (self.replica().view(), read_unsaved_notices(&self.lock.path));
+        notices.retain(|signed| view.notices().all(|stored| stored.notice != signed.notice));
+        if notices.is_empty() {
+            Ok(())
+        } else {
+            self.ingest(Delivery::Notices(notices)).and_then(|()| self.flush())
+        }
+    }
+
+    pub(super) fn save_peer_names(&mut self) -> Result<(), StoreError> {
+        let names = std::mem::take(&mut self.unsaved_peer_names);
+        if names.is_empty() { Ok(()) } else { self.store().save_peer_names(&names) }
+    }
+}
