@@ -1,5 +1,7 @@
 //! Runs the `ridgesync` binary against real node processes on loopback.
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod call_faults;
 mod daily_work;
 mod fleet_run;
 mod headquarters;

@@ -8,7 +8,7 @@ use ridgesync_fleet::run::{NodeCommand, NodeProcess};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const EXECUTABLE: &str = env!("CARGO_BIN_EXE_ridgesync");
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_ridgesync");
 pub const SAMPLE: &str = include_str!("../../../../examples/boards.csv");
 
 pub struct Fleet {

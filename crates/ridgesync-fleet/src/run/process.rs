@@ -1,5 +1,6 @@
 //! A handle on one `ridgesync node` child process.
 
+use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -28,6 +29,8 @@ pub struct NodeCommand {
     pub log_path: PathBuf,
     /// Further arguments of `ridgesync node`.
     pub arguments: Vec<String>,
+    /// Further environment variables.
+    pub environment: Vec<(String, OsString)>,
     /// How long the node may take to print its ready line, or to stop cleanly.
     pub timeout: Duration,
 }
@@ -42,6 +45,7 @@ impl NodeCommand {
             data_directory,
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             arguments: Vec::new(),
+            environment: Vec::new(),
             timeout: Duration::from_secs(300),
         }
     }
@@ -60,6 +64,7 @@ impl NodeCommand {
                 command.env_remove(name);
             }
         }
+        command.envs(self.environment.iter().cloned());
         let child = spawn_dependent_child(command)
             .with_context(|| format!("cannot start executable {}", self.executable.display()))?;
         let mut child = ChildGuard(child);
