@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Replica;
 use crate::state::{Age, Event, JoinRequest};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Cut, Delivery, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
+use crate::{BoardId, Cut, Delivery, DotSet, Entry, EntryRef, SignedNotice, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
@@ -268,10 +268,10 @@ impl<S: Store> Replica<S> {
         }
         // A device with an emptied disk or a corrected clock can issue a lower version than that of its last request.
         if let Some((known, _)) = self.state.neighborhood.requests.get(&request.device)
-            && request.hop_count == 0
+            && request.is_from_requester()
             && (&known.boards, &known.snapshot_boards) != (&request.boards, &request.snapshot_boards)
         {
-            request.version = request.version.max(Stamp(known.version.0.saturating_add(1)));
+            request.version = request.version.max(known.version.successor());
         }
         request.count_hop(wall_s);
         if request.device == self.state.device || !self.state.neighborhood.accepts_request(&request) {

@@ -55,9 +55,16 @@ impl JoinRequest {
     /// Counts the hop to a relay whose clock reads `wall_s`.
     pub(crate) fn count_hop(&mut self, wall_s: u64) {
         let is_recent = self.version.seconds().abs_diff(wall_s) < RECENT_REQUEST_AGE_S;
-        if !is_recent || self.hop_count != VERIFICATION_HOP_COUNT - 1 {
+        if self.hop_count != VERIFICATION_HOP_COUNT - 1 {
             self.hop_count = self.hop_count.saturating_add(1);
+        } else if !is_recent {
+            self.hop_count = VERIFICATION_HOP_COUNT + 1;
         }
+    }
+
+    /// Whether it has passed no relay. [`JoinRequest::count_hop`] yields neither of the initial hop counts.
+    pub(crate) fn is_from_requester(&self) -> bool {
+        matches!(self.hop_count, 0 | VERIFICATION_HOP_COUNT)
     }
 }
 
