@@ -1,5 +1,5 @@
 """Expected: an archive that is upgraded from 0.3.0 on a full disk shows both tasks with one id once it has space.
-Open: it retries their translation only after 10 minutes, and shows one. The control's disk has space.
+Without the fix: it retries their translation only after 10 minutes, and shows one. The control's disk has space.
 """
 
 import signal

@@ -105,6 +105,11 @@ pub trait Store: StoreReader {
     /// Discards all writes since the last commit.
     fn roll_back(&mut self);
 
+    /// Whether a rewrite of the whole store, if the last roll-back discarded one, is now more likely to fit on the disk.
+    fn has_regained_space(&mut self) -> bool {
+        true
+    }
+
     /// Whether the store is ever reopened. If not, the replica writes no state, boards or journal.
     fn is_persistent(&self) -> bool {
         true

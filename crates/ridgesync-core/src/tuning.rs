@@ -37,7 +37,8 @@ pub struct Tuning {
     /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the first
     /// has waited this long. With 0, a single request takes that path too.
     pub min_shared_wait_ms: u64,
-    /// After a full disk has prevented the translation of an earlier release's entries, the next attempt waits this long.
+    /// After a full disk has prevented the translation of an earlier release's entries, the next attempt waits until the disk
+    /// has more space, and at most this long.
     pub translation_retry_s: u64,
     /// The longest time for which a short response on the active boards waits for a bulk transfer.
     pub max_urgent_delay_ms: u64,

@@ -7,7 +7,7 @@ use super::Replica;
 use crate::items::{ProvisionalSlots, SliceOperation, Translator, WriteOffs, parse_slice};
 use crate::state::{BoardSource, Defect, Event, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, Cut, DotSet};
+use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// What this run has examined and translated.
 #[derive(Debug, Default)]
@@ -15,6 +15,8 @@ pub(super) struct BirthProgress {
     slots: ProvisionalSlots,
     /// The visible cut when `slots` last searched the boards.
     searched_cut: Option<Cut>,
+    /// The boards that were installed since then have replayed no entry of this cut.
+    replayed_cut: Option<Cut>,
     /// An archive keeps it once its boards have had a provisional slot, so other fleets pay nothing for it.
     translator: Option<Translator>,
     /// Whether a translation of the visible entries is staged.
@@ -49,11 +51,30 @@ impl BirthProgress {
         }
     }
 
-    /// Whether a translation has failed within `retry_s` of `wall_s`.
-    fn is_deferred(&mut self, wall_s: u64, retry_s: u64) -> bool {
-        let failure_s = self.failure_s.map(|time_s| if time_s == 0 { wall_s } else { time_s });
-        self.failure_s = failure_s.filter(|time_s| time_s.abs_diff(wall_s) < retry_s);
+    /// Whether a translation waits for its next attempt.
+    pub fn has_failed(&self) -> bool {
         self.failure_s.is_some()
+    }
+
+    /// Notes the entries that the installation of `sources` will replay on their snapshots.
+    pub fn record_installation(&mut self, state: &State, sources: &[(BoardId, BoardSource)]) {
+        let snapshots = &state.snapshots;
+        let select_boards = |kind| sources.iter().filter(move |(_, source)| *source == kind);
+        let staged = select_boards(BoardSource::Staged).map(|(board, _)| *board).collect();
+        let retained = select_boards(BoardSource::Retained)
+            .map(|(board, _)| snapshots.get_cut(&snapshots.retained[board]));
+        let empty = select_boards(BoardSource::Log).next().map(|_| Cut::new());
+        for cut in snapshots.list_staged_cuts(&staged).chain(retained).chain(&empty) {
+            self.replayed_cut = Some(self.replayed_cut.as_ref().unwrap_or(cut).meet(cut));
+        }
+    }
+
+    /// Whether a translation has failed within `retry_s` of `wall_s`, and `store` has no more space since.
+    fn is_deferred(&mut self, store: &mut impl Store, wall_s: u64, retry_s: u64) -> bool {
+        let failure_s = self.failure_s.map(|time_s| if time_s == 0 { wall_s } else { time_s });
+        self.failure_s =
+            failure_s.filter(|time_s| time_s.abs_diff(wall_s) < retry_s && !store.has_regained_space());
+        self.has_failed()
     }
 }
 
@@ -62,10 +83,12 @@ impl<S: Store> Replica<S> {
     pub(super) fn assign_births(&mut self) -> Result<(), StoreError> {
         if !self.mark_provisional_boards()? {
             self.births.slots.clear_index();
+            self.births.failure_s = None;
             return Ok(());
         }
         let (state, wall_s) = (&self.state, self.wall_s);
-        let is_deferred = self.births.is_deferred(wall_s, state.volatile.tuning.translation_retry_s);
+        let is_deferred =
+            self.births.is_deferred(&mut self.store, wall_s, state.volatile.tuning.translation_retry_s);
         if !(is_deferred || self.is_fork) && state.visible.is_subset(&state.whole) {
             return self.translate_log();
         }
@@ -83,14 +106,16 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         let (boards, supplies) = self.births.slots.find_changes(&state.boards);
         let searched = self.births.searched_cut.replace(state.visible.clone());
+        let replayed_cut = self.births.replayed_cut.take();
         let mut boards = Vec::from_iter(boards.iter());
         if state.needs_upgrade() {
-            let edited = state.boards.iter().filter(|(_, slots)| slots.has_edited_released_slot());
-            boards.extend(edited.map(|(board, _)| *board));
+            boards.extend(state.find_untranslated_boards().iter());
         } else if !supplies.is_empty() && self.births.translator.is_none() {
-            let mut dots = state.visible.difference(searched.as_ref().unwrap_or(&self.flushed.0.visible));
+            let searched = searched.as_ref().unwrap_or(&self.flushed.0.visible);
+            let mut dots =
+                state.visible.difference(&searched.meet(replayed_cut.as_ref().unwrap_or(searched)));
             if !state.visible.is_subset(&state.whole) {
-                // These are replayed on a snapshot.
+                // These are replayed on the snapshot of a join.
                 dots.insert_all(&state.visible.difference(&state.archived));
             }
             self.store.scan_dots(&dots, &mut |entry| {
@@ -111,6 +136,41 @@ impl<S: Store> Replica<S> {
         Ok(!self.state.replacements.get_boards(Defect::ProvisionalIds).is_empty())
     }
 
+    /// Whether the provisional boards among `sources` must wait for later snapshots, since an untranslated repair would be
+    /// replayed on these. That would merge the slots of its id and cause the next such repair, without end. Untranslated
+    /// edits hold back only the snapshots after these, or a crew that keeps editing would get none.
+    pub(super) fn postpone_replacement(
+        &mut self,
+        sources: &[(BoardId, BoardSource)],
+    ) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let staged = sources.iter().filter(|(_, source)| *source == BoardSource::Staged);
+        let boards = BoardSet::from_iter(staged.map(|(board, _)| *board))
+            .intersection(state.replacements.get_boards(Defect::ProvisionalIds));
+        if boards.is_empty() {
+            return Ok(false);
+        }
+        let (mut untranslated, mut repairs) = (Vec::new(), Vec::new());
+        for (cut, boards) in state.snapshots.group_by_cut(&boards) {
+            self.store.scan_dots(&state.visible.difference(cut), &mut |entry| {
+                let slices = entry.slices().filter(|(board, _)| boards.contains(*board));
+                for operation in slices.flat_map(|(_, slice)| parse_slice(slice)) {
+                    if operation.may_need_translation() {
+                        untranslated.push(entry.dot);
+                        repairs.extend(operation.effect.is_maintenance().then_some(entry.dot));
+                    }
+                }
+            })?;
+        }
+        let is_postponed = !repairs.is_empty();
+        let awaited = DotSet::from_prefixes(if is_postponed { repairs } else { untranslated });
+        self.state.set_awaited_translations(match is_postponed {
+            true => awaited.union(self.state.get_awaited_translations()),
+            false => awaited,
+        });
+        Ok(is_postponed)
+    }
+
     /// Translates the visible entries, and computes the boards that they or provisional slots have touched from the log.
     fn translate_log(&mut self) -> Result<(), StoreError> {
         self.births.is_staged = true;
@@ -121,6 +181,7 @@ impl<S: Store> Replica<S> {
         let boards = boards.iter().map(|board| (board, BoardSource::Log)).collect();
         self.record(Event::Installed { boards, added: DotSet::new() })?;
         self.births.slots.find_changes(&self.state.boards);
+        self.births.replayed_cut = None;
         self.births.translator = self.state.is_archive.then_some(translator);
         // The entries have other lengths, and the journal refers to their former slices.
         self.finish_removal()

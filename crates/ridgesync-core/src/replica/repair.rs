@@ -46,7 +46,7 @@ impl<S: Store> Replica<S> {
     /// Repairs each task that the boards show twice, or without a value that another of them has applied. Call it
     /// before the boards are read or published.
     pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
-        if self.has_unchecked_changes {
+        if self.has_unchecked_changes || self.births.has_failed() {
             self.assign_births()?;
         }
         for _ in 0..MAX_ROUND_COUNT {

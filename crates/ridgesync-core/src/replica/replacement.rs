@@ -14,9 +14,15 @@ impl<S: Store> Replica<S> {
     /// Replaces in one step the marked boards that can be replaced now. Returns whether the state changed.
     pub(super) fn replace_boards(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
-        let Some((boards, added)) = plan_rebase(state).or_else(|| plan_at_visible_cut(state)) else {
+        let rebase = plan_rebase(state);
+        let is_rebase = rebase.is_some();
+        let Some((boards, added)) = rebase.or_else(|| plan_at_visible_cut(state)) else {
             return Ok(false);
         };
+        if !is_rebase && self.postpone_replacement(&boards)? {
+            return Ok(true);
+        }
+        self.births.record_installation(&self.state, &boards);
         let truncated = self.find_truncated_snapshots(&boards, &added)?;
         self.record(match truncated.is_empty() {
             true => Event::Installed { boards, added },

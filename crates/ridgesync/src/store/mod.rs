@@ -390,6 +390,10 @@ impl Store for DiskStore {
     fn roll_back(&mut self) {
         self.writer.get_mut().roll_back();
     }
+
+    fn has_regained_space(&mut self) -> bool {
+        self.writer.get_mut().has_regained_space()
+    }
 }
 
 impl Drop for DiskStore {

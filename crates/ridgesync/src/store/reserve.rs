@@ -52,8 +52,7 @@ impl Reserve {
         // The available space shows neither a file size limit nor a quota, so both are probed.
         self.check_size_limit(lengths.database + CHECKPOINT_LENGTH)?;
         self.allocate(length + CHECKPOINT_LENGTH)?;
-        self.length = length;
-        self.file.set_len(length)
+        self.truncate(length)
     }
 
     /// Fails if the process or the file system limits a file to less than `length` bytes.
@@ -85,10 +84,11 @@ impl Reserve {
         fs4::available_space(&self.path).unwrap_or(u64::MAX)
     }
 
-    /// Whether `length` bytes can be allocated. Releases the reserve.
+    /// Whether `length` more bytes can be allocated.
     pub(super) fn has_space(&mut self, length: u64) -> bool {
+        let reserved_length = self.length;
         fs4::available_space(&self.path).is_ok_and(|free_length| free_length >= length)
-            && self.allocate(length).and_then(|()| self.release()).is_ok()
+            && self.allocate(reserved_length + length).and_then(|()| self.truncate(reserved_length)).is_ok()
     }
 
     /// Whether the disk or a quota refuses [`PROBE_LENGTH`] more bytes.
@@ -105,8 +105,12 @@ impl Reserve {
     }
 
     pub(super) fn release(&mut self) -> io::Result<()> {
-        self.length = 0;
-        self.file.set_len(0)
+        self.truncate(0)
+    }
+
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
+        self.length = length;
+        self.file.set_len(length)
     }
 }
 

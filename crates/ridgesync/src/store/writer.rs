@@ -53,6 +53,9 @@ pub(super) struct StoreWriter {
     /// The length of the database after the last commit and a checkpoint.
     database_length: u64,
     pub is_full: bool,
+    /// The bytes that were available to the last transaction that was rolled back.
+    rolled_back_length: u64,
+    log_path: PathBuf,
     /// The commit count when the free pages were last deallocated.
     deallocated_commit_count: u64,
     /// Whether the database lacked acknowledged commits when it was opened.
@@ -174,6 +177,8 @@ impl StoreWriter {
             counter,
             reserve,
             is_full: false,
+            rolled_back_length: 0,
+            log_path: directory.join(LOG_FILE_NAME),
             deallocated_commit_count: 0,
             has_lost_commits,
             is_recovering: false,
@@ -213,6 +218,8 @@ impl StoreWriter {
             counter: CommitCounter::default(),
             reserve,
             is_full: true,
+            rolled_back_length: 0,
+            log_path: directory.join(LOG_FILE_NAME),
             deallocated_commit_count: 0,
             has_lost_commits: false,
             is_recovering: true,
@@ -226,10 +233,18 @@ impl StoreWriter {
         self.medium != Medium::Disk
     }
 
-    /// The database, its write-ahead log and a second save point each need up to its length. They can need less,
-    /// so a rebuild is also tried whenever the free space has grown by half of that length.
     pub(super) fn can_move_to_disk(&mut self) -> bool {
         let Medium::ReadOnlyMemory { free_length } = self.medium else { return false };
+        self.has_space_for_rewrite(free_length)
+    }
+
+    pub(super) fn has_regained_space(&mut self) -> bool {
+        !self.is_in_memory() && self.has_space_for_rewrite(self.rolled_back_length)
+    }
+
+    /// Whether to try a rewrite of the store again, for which `free_length` bytes were too few. The database, its write-ahead
+    /// log and a second save point each need up to its length. They can need less, so a growth by half of that length suffices.
+    fn has_space_for_rewrite(&mut self, free_length: u64) -> bool {
         let length = (3 * self.database_length).min(free_length.saturating_add(self.database_length / 2));
         self.reserve.has_space(length + MIN_REBUILD_LENGTH)
     }
@@ -396,6 +411,10 @@ impl StoreWriter {
     }
 
     pub(super) fn roll_back(&mut self) {
+        if !self.is_idle() {
+            let log_length = fs::metadata(&self.log_path).map_or(0, |metadata| metadata.len());
+            self.rolled_back_length = self.reserve.measure_free_space().saturating_add(log_length);
+        }
         let result =
             if self.connection.is_autocommit() { Ok(()) } else { execute(&self.connection, "ROLLBACK") };
         self.transaction =

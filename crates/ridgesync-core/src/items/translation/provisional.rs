@@ -158,12 +158,12 @@ impl BoardState {
         self.slots_with_id(id).any(|slot| slot.key().birth.is_translated())
     }
 
-    /// Whether a slot without a birth has applied more than a create, so that it may have merged a task into a supply.
-    pub(crate) fn has_edited_released_slot(&self) -> bool {
+    /// Whether translation may change this state of `board`, which an earlier release has computed. A slot without a birth
+    /// that has applied more than a create may have merged a task into a supply.
+    pub(crate) fn may_need_translation(&self, board: BoardId) -> bool {
         self.slots().any(|slot| {
-            slot.key().birth == Birth::Unknown
-                && !slot.id_bytes().is_empty()
-                && slot.tallies().slice_count > 1
+            let is_edited = slot.key().birth == Birth::Unknown && slot.tallies().slice_count > 1;
+            (is_edited && !slot.id_bytes().is_empty()) || slot.is_provisional(board)
         })
     }
 

@@ -3,6 +3,7 @@
 //! A tablet repairs conflicts and repeated requests after its download, and an archive repairs after each upload. An upload
 //! can also release entries that the archive has held back. One more request on the active boards exchanges all of those.
 
+use crate::DotSet;
 use crate::session::channel::{Channel, Inputs};
 use crate::state::State;
 
@@ -12,8 +13,8 @@ const MAX_CHECK_COUNT: u32 = 6;
 #[derive(Default)]
 pub struct FinalCheck {
     /// The number of own entries at the last request on the active boards, and of entries sent before the end of its
-    /// response.
-    counts: Option<(u64, u64)>,
+    /// response. Also the translations that were awaited then, for which older snapshots do not suffice.
+    counts: Option<(u64, u64, DotSet)>,
     check_count: u32,
 }
 
@@ -42,8 +43,8 @@ impl FinalCheck {
 }
 
 /// An upload causes nothing that a device without boards needs.
-fn count_entries(state: &State, channel: &Channel) -> (u64, u64) {
+fn count_entries(state: &State, channel: &Channel) -> (u64, u64, DotSet) {
     let sent_count =
         if state.active.is_empty() && state.joining.is_empty() { 0 } else { channel.progress.entries_sent };
-    (state.select_own_dots(&state.visible).count_dots(), sent_count)
+    (state.select_own_dots(&state.visible).count_dots(), sent_count, state.get_awaited_translations().clone())
 }

@@ -296,8 +296,8 @@ impl Fetch {
         }
         if index == REPLACEMENT && previous.is_some() {
             // A staged snapshot that cannot be shown is replaced once in a session.
-            round.snapshot_boards =
-                state.list_replacements().intersection(state.snapshots.get_complete_boards());
+            let complete = state.list_replacements().intersection(state.snapshots.get_complete_boards());
+            round.snapshot_boards = complete.difference(&state.find_premature_replacements());
         }
         self.rounds[index] = Some(round);
     }

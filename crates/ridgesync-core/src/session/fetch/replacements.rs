@@ -26,5 +26,5 @@ pub fn request_replacements(_: Stream, situation: &Situation<'_>) -> Option<Requ
     let boards = boards.difference(&state.coverage.find_uncovered_boards(&boards, &replayed));
     // The snapshots of a group can take several meetings.
     let boards = boards.difference(&state.find_ready_replacements());
-    request_snapshots(state, &boards, Default::default(), u64::MAX)
+    request_snapshots(state, &boards, state.describe_held_replacements(&boards), u64::MAX)
 }

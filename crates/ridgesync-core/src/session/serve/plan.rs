@@ -211,6 +211,7 @@ impl<'a> Plan<'a> {
             .is_some_and(|active| active.write_off_digest == state.compute_exclusion_digest(&self.base))
             && !self.scope.is_empty()
             && state.has_exact_boards(&self.scope)
+            && !state.needs_upgrade()
             && self.target.is_subset(&state.visible)
             && (state.is_archive || self.scope.is_subset(&state.active))
             && state.visible.difference(&self.base).is_subset(&self.covered)

@@ -95,9 +95,7 @@ impl SnapshotSource {
                     kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
                 (pieces.to_vec(), state.snapshots.get_source(board, pieces))
             };
-            let is_unmarked = state.predates_format_5() && !state.is_archive;
-            let defect =
-                state.replacements.get_defect(board, source).or(is_unmarked.then_some(Defect::Unverified));
+            let defect = state.find_served_defect(board, source, &pieces);
             if stream == REPLACING_SNAPSHOTS && defect.is_some() {
                 continue;
             }

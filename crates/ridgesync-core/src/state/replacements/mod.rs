@@ -5,6 +5,7 @@
 mod detached;
 mod install;
 mod needs;
+mod provisional;
 mod void_copies;
 
 use imbl::OrdMap;
@@ -44,6 +45,9 @@ pub(crate) struct Replacements {
     retained: OrdMap<BoardId, Defect>,
     detached: detached::DetachedCommits,
     void_copies: void_copies::VoidCopies,
+    /// See [`State::get_awaited_translations`]. After a restart, the next replacement finds them again.
+    #[serde(skip)]
+    awaited_translations: DotSet,
 }
 
 impl Replacements {

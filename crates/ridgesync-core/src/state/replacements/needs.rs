@@ -48,7 +48,7 @@ impl State {
 
     /// Those of them whose snapshot can be shown at the visible cut.
     pub fn find_ready_replacements(&self) -> BoardSet {
-        let staged = self.list_replacements();
+        let staged = self.list_replacements().difference(&self.find_premature_replacements());
         if staged.is_empty() {
             return staged;
         }

@@ -1,0 +1,64 @@
+//! Which snapshots have provisional ids, and which can replace the boards that have those.
+//!
+//! An untranslated entry that is replayed on a snapshot makes the board provisional again. Only a later snapshot helps then.
+
+use super::{BoardSource, Defect, State};
+use crate::state::Piece;
+use crate::{BoardId, BoardSet, Dot, DotRange, DotSet};
+
+impl State {
+    /// The boards of an earlier release's store that translation may change.
+    pub fn find_untranslated_boards(&self) -> BoardSet {
+        let boards = self.boards.iter().filter(|(board, slots)| slots.may_need_translation(**board));
+        boards.map(|(board, _)| *board).collect()
+    }
+
+    /// The defect of `pieces`, which are those of `board` from `source`. A store that a full disk has kept from its upgrade
+    /// lacks the marks that the upgrade sets.
+    pub fn find_served_defect(
+        &self,
+        board: BoardId,
+        source: BoardSource,
+        pieces: &[Piece],
+    ) -> Option<Defect> {
+        let is_unverified = self.predates_format_5() && !self.is_archive;
+        let is_provisional = self.needs_upgrade() && may_need_translation(board, pieces);
+        (self.replacements.get_defect(board, source))
+            .max(is_unverified.then_some(Defect::Unverified))
+            .max(is_provisional.then_some(Defect::ProvisionalIds))
+    }
+
+    /// Makes the provisional boards wait for snapshots that have the untranslated entries `dots`.
+    pub fn set_awaited_translations(&mut self, dots: DotSet) {
+        self.replacements.awaited_translations = dots;
+    }
+
+    /// The untranslated entries that the next snapshots of the provisional boards must have.
+    pub fn get_awaited_translations(&self) -> &DotSet {
+        &self.replacements.awaited_translations
+    }
+
+    /// The provisional boards whose complete staged snapshot lacks an awaited translation.
+    pub fn find_premature_replacements(&self) -> BoardSet {
+        let groups = self.snapshots.group_by_cut(self.replacements.get_boards(Defect::ProvisionalIds));
+        let premature = groups.filter(|(cut, _)| !self.get_awaited_translations().is_subset(cut));
+        BoardSet::union_all(premature.map(|(_, boards)| boards))
+    }
+
+    /// The `held_boards` among `boards` and the `held_cut` of a request for their replacements. That cut lacks one awaited
+    /// translation. So a peer omits a snapshot without that entry, and a relay that carries one fetches a later one.
+    pub fn describe_held_replacements(&self, boards: &BoardSet) -> (BoardSet, DotSet) {
+        let (awaited, provisional) =
+            (self.get_awaited_translations(), self.replacements.get_boards(Defect::ProvisionalIds));
+        let missing = self.snapshots.list_staged_cuts(provisional).map(|cut| awaited.difference(cut));
+        let Some(dot) = missing.chain([awaited.clone()]).find_map(|dots| dots.last_dots().next()) else {
+            return Default::default();
+        };
+        let later = DotRange { writer: dot.writer, first: dot.sequence, last: Dot::MAX_SEQUENCE };
+        (boards.intersection(provisional), self.archived.difference(&DotSet::from_iter([later])))
+    }
+}
+
+fn may_need_translation(board: BoardId, pieces: &[Piece]) -> bool {
+    pieces.iter().any(|piece| piece.slots.may_need_translation(board))
+}
