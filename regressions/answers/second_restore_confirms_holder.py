@@ -1,5 +1,5 @@
 """Expected: a holder in `shown` shows the transaction (O23).
-Open: after the restore of an older backup and then of a newer one, an age from the first confirms a transaction that
+0.5.0: after the restore of an older backup and then of a newer one, an age from the first confirms a transaction that
 only the second has.
 """
 

@@ -1,4 +1,4 @@
-//! When an archive first showed each entry, so that an [`Age`](crate::state::Age) proves which entries a device has.
+//! When an archive first showed each entry, so that an [`Age`] proves which entries a device has.
 //!
 //! Each author has a list of records, in order of arrival. A flush rewrites only the short *tail* of that list, and
 //! full tails are appended to long *blocks*. So the table's rows, which each start and each status scan, follow the
@@ -9,18 +9,61 @@ use serde::{Deserialize, Serialize};
 
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
+use crate::state::{Age, RunId};
 use crate::store::{Store, StoreError, StoreReader, Table};
 use crate::{DeviceId, Dot, DotRange, DotSet, WriterId};
 
 const MAX_TAIL_LENGTH: usize = 32;
 const TAILS_PER_BLOCK: u32 = 32;
 
+/// An age from an earlier run than these confirms nothing.
+const MAX_RUN_COUNT: usize = 256;
+
 /// The flush in which an entry became visible on this archive.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Arrival {
     /// The size of the visible cut after that flush.
     pub entry_count: u64,
-    pub wall_s: u64,
+    /// Releases before 0.6 stored the wall time here.
+    reserved: u64,
+}
+
+impl Arrival {
+    fn new(visible: &DotSet) -> Self {
+        Self { entry_count: visible.count_dots(), reserved: 0 }
+    }
+}
+
+/// The runs that have led to the present store of an archive. A restore discards the later ones, and the rest of its own.
+pub(crate) struct Runs {
+    current: RunId,
+    /// Each run with the size of the visible cut at its start, in order.
+    starts: Vec<(RunId, u64)>,
+}
+
+impl Runs {
+    pub fn load(store: &dyn StoreReader, current: RunId) -> Result<Self, StoreError> {
+        Ok(Self { current, starts: load_row(store, CacheKey::Runs)? })
+    }
+
+    /// How many of this archive's first entries, in order of arrival, it is known to have had at `age`.
+    pub fn count_common_entries(&self, age: Age) -> u64 {
+        let mut starts = self.starts.iter().skip_while(|(run, _)| *run != age.run);
+        if starts.next().is_none() && age.run != self.current {
+            return 0;
+        }
+        starts.map(|(_, start_count)| *start_count).fold(age.entry_count, u64::min)
+    }
+}
+
+/// Records that `run` has started with the cut `visible`, unless it is the last recorded one.
+pub(crate) fn record_run(store: &mut impl Store, run: RunId, visible: &DotSet) -> Result<(), StoreError> {
+    let Runs { mut starts, .. } = Runs::load(store, run)?;
+    if starts.last().is_some_and(|(last, _)| *last == run) {
+        return Ok(());
+    }
+    starts.push((run, visible.count_dots()));
+    store_row(store, CacheKey::Runs, &&starts[starts.len().saturating_sub(MAX_RUN_COUNT)..])
 }
 
 /// The entries of `writer` from `first` to `last` came with `arrival`.
@@ -44,7 +87,6 @@ pub(crate) fn record_arrivals(
     store: &mut impl Store,
     previous: &DotSet,
     visible: &DotSet,
-    wall_s: u64,
 ) -> Result<(), StoreError> {
     let added = visible.difference(previous);
     if added.is_empty() {
@@ -52,9 +94,9 @@ pub(crate) fn record_arrivals(
     }
     if !load_row::<bool>(store, CacheKey::HasArrivals)? {
         store_row(store, CacheKey::HasArrivals, &true)?;
-        record_dots(store, previous, Arrival { entry_count: previous.count_dots(), wall_s })?;
+        record_dots(store, previous, Arrival::new(previous))?;
     }
-    record_dots(store, &added, Arrival { entry_count: visible.count_dots(), wall_s })
+    record_dots(store, &added, Arrival::new(visible))
 }
 
 /// An arrival that is not earlier than that of the visible entry `dot`, or `None` if it has no record.
@@ -119,6 +161,20 @@ mod tests {
     use crate::MemoryStore;
 
     #[test]
+    fn an_age_confirms_only_the_entries_that_its_run_shares_with_the_store() {
+        let [backed_up, discarded, restored] = [1, 2, 3].map(RunId::from_seed);
+        let writer = WriterId::from_ordinal(DeviceId(1), WriterId::FIRST_ORDINAL, 0);
+        let mut store = MemoryStore::new();
+        for (run, entry_count) in [(backed_up, 1), (restored, 5), (restored, 7)] {
+            record_run(&mut store, run, &DotSet::from_prefixes([Dot::new(writer, entry_count)])).unwrap();
+        }
+        let runs = Runs::load(&store, restored).unwrap();
+        let count_entries =
+            |run| runs.count_common_entries(Age { archive: DeviceId(0), run, time_s: 0, entry_count: 9 });
+        assert_eq!([backed_up, discarded, restored].map(count_entries), [5, 0, 9]);
+    }
+
+    #[test]
     fn each_entry_keeps_its_own_arrival_in_rows_that_do_not_follow_the_restarts() {
         let create_writer = |device, run_index| {
             WriterId::from_ordinal(DeviceId(device), WriterId::FIRST_ORDINAL + run_index, 0)
@@ -129,14 +185,13 @@ mod tests {
         for flush_index in 0..2100 {
             let last_dots = [1, 2]
                 .map(|device| Dot::new(create_writer(device, flush_index / 7), 4 + 2 * (flush_index % 7)));
-            let (next_cut, wall_s) =
-                (cut.union(&DotSet::from_prefixes(last_dots)), 1000 + u64::from(flush_index));
-            record_arrivals(&mut store, &cut, &next_cut, wall_s).unwrap();
-            let arrival = Arrival { entry_count: next_cut.count_dots(), wall_s };
+            let next_cut = cut.union(&DotSet::from_prefixes(last_dots));
+            record_arrivals(&mut store, &cut, &next_cut).unwrap();
+            let arrival = Arrival::new(&next_cut);
             expected.extend(next_cut.difference(&cut).iter().map(|dot| (dot, arrival)));
             cut = next_cut;
         }
-        expected.push((unrecorded, Arrival { entry_count: 2, wall_s: 1000 }));
+        expected.push((unrecorded, Arrival { entry_count: 2, reserved: 0 }));
         for (dot, arrival) in expected.into_iter().rev().step_by(5) {
             assert_eq!(find_arrival(&store, dot).unwrap(), Some(arrival), "{dot}");
         }

@@ -14,6 +14,8 @@ pub struct Change {
     pub cursor: Cursor,
     /// The transactions that became visible, in a causal order.
     pub transactions: Vec<Dot>,
+    /// Without coalescing: transactions that snapshots made visible in an earlier step, and whose entries have now arrived.
+    pub earlier_transactions: Vec<Dot>,
     /// The active boards that those transactions touch.
     pub boards: Vec<BoardId>,
     /// The boards that were created, activated, or changed by a snapshot or a state transfer. They show all of `cut`.

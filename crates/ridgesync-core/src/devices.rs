@@ -5,7 +5,7 @@ mod task_locations;
 use serde::{Deserialize, Serialize};
 
 use self::task_locations::{find_carrying_entries, locate_tasks};
-use crate::arrivals::{find_arrival, load_row};
+use crate::arrivals::{Runs, find_arrival, load_row};
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::state::{Age, Profile, Report};
@@ -56,7 +56,12 @@ impl View {
         contact_s: u64,
     ) -> Delivery {
         let profile = Profile { name, release: env!("CARGO_PKG_VERSION").to_owned(), boards };
-        let age = Age { archive: self.0.device, time_s: contact_s, entry_count: self.0.visible.count_dots() };
+        let age = Age {
+            archive: self.0.device,
+            run: self.0.volatile.run,
+            time_s: contact_s,
+            entry_count: self.0.visible.count_dots(),
+        };
         let profile_hash = compute_hash(&profile) as u32;
         Delivery::Report(
             Report { device, contact_s, path: Vec::new(), age: Some(age), profile_hash },
@@ -153,6 +158,7 @@ impl View {
             required_arrivals.push((board, Some(dot.writer.device()), find_arrival(store, dot)?));
         }
         let (arrival, mut holders) = (find_arrival(store, transaction)?, Holders::default());
+        let runs = Runs::load(store, state.volatile.run)?;
         for (&device, stored) in state.reports.iter().filter(|(device, _)| !self.is_revoked(**device)) {
             let boards: BoardSet = load_row(store, CacheKey::ReportedBoards(device))?;
             // The row is damaged, so the device may store any board until its next report.
@@ -165,7 +171,10 @@ impl View {
             }
             let age = stored.report.age.filter(|age| age.archive == state.device && stored.has_profile());
             let has_entry = |author, arrival: Option<crate::arrivals::Arrival>| {
-                author == Some(device) || arrival.zip(age).is_some_and(|(arrival, age)| arrival.precedes(age))
+                author == Some(device)
+                    || arrival
+                        .zip(age)
+                        .is_some_and(|(arrival, age)| arrival.entry_count <= runs.count_common_entries(age))
             };
             let mut required = required_arrivals.iter().filter(|(board, ..)| boards.contains(*board));
             let is_shown = has_entry(Some(transaction.writer.device()), arrival)

@@ -41,6 +41,8 @@ pub(crate) enum CacheKey {
     CutUploadCount(DeviceId),
     /// A part of a frame of carried entries that the peer has sent beside a more urgent one.
     CarriedPartialFrame(DeviceId),
+    /// On an archive, the latest runs that have written to this store.
+    Runs,
 }
 
 impl CacheKey {

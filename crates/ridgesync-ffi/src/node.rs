@@ -285,6 +285,7 @@ impl Subscription {
         Ok(Some(Change {
             cursor: change.cursor,
             transactions: change.transactions,
+            earlier_transactions: change.earlier_transactions,
             boards: change.boards,
             replaced_boards: change.replaced_boards,
             removed_boards: change.removed_boards,

@@ -252,6 +252,9 @@ pub struct Change {
     pub replaced_boards: Vec<BoardId>,
     /// The boards that this device left.
     pub removed_boards: Vec<BoardId>,
+    /// Without coalescing: transactions on `boards` that snapshots made visible in an earlier step.
+    #[uniffi(default = [])]
+    pub earlier_transactions: Vec<TransactionId>,
 }
 
 /// The figures that an app usually shows.

@@ -143,6 +143,7 @@ impl ChangeHistory {
 fn measure_change(change: &Change) -> usize {
     size_of::<Change>()
         + size_of_val(&*change.transactions)
+        + size_of_val(&*change.earlier_transactions)
         + size_of_val(&*change.boards)
         + size_of_val(&*change.replaced_boards)
         + size_of_val(&*change.removed_boards)

@@ -52,6 +52,9 @@ pub fn watch_changes(arguments: WatchArguments, client: &Client, output: Output)
 
 fn format_event(event: &ChangeEvent, directory: &Directory) -> String {
     let transactions = match event.transactions.as_slice() {
+        [] => {
+            format!("{} had changed", format_count(event.earlier_transactions.len(), "earlier transaction"))
+        }
         [id] => format!("transaction {id} changed"),
         ids => format!("{} changed", format_count(ids.len(), "transaction")),
     };
@@ -63,7 +66,11 @@ fn format_event(event: &ChangeEvent, directory: &Directory) -> String {
             other_count => format!("{} and {other_count} more", names.join(", ")),
         }
     };
-    let changed_boards = if event.transactions.is_empty() { &[][..] } else { &event.boards };
+    let changed_boards = if event.transactions.is_empty() && event.earlier_transactions.is_empty() {
+        &[][..]
+    } else {
+        &event.boards
+    };
     let parts = [
         (transactions.as_str(), changed_boards),
         ("loaded", &event.replaced_boards),

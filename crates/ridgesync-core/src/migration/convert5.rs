@@ -62,6 +62,7 @@ pub(super) fn convert_state(
         meetings: stored.meetings,
         counters: stored.counters.into(),
         added: AddedState {
+            unlisted_transactions: Default::default(),
             saved_format: added.saved_format,
             trimmed_cut: Default::default(),
             refill_arrivals_s: added.refill_arrivals_s,
@@ -316,7 +317,12 @@ impl From<store5::StateTransfer> for StateTransfer {
 
 impl From<store5::Age> for Age {
     fn from(stored: store5::Age) -> Self {
-        Self { archive: stored.archive, time_s: stored.time_s, entry_count: stored.entry_count }
+        Self {
+            archive: stored.archive,
+            run: Default::default(),
+            time_s: stored.time_s,
+            entry_count: stored.entry_count,
+        }
     }
 }
 

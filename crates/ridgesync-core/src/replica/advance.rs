@@ -70,6 +70,7 @@ impl<S: Store> Replica<S> {
                 // No view has a defective board that the log can replace.
                 || (replica.install_snapshots(now)? && replica.replace_boards().map(|_| true)?)
                 || replica.extend_unless_repairs_may_arrive(now)?
+                || replica.list_earlier_transactions()?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
                 || replica.leave_kept_boards()?

@@ -7,6 +7,7 @@ mod board_updates;
 mod closed_boards;
 mod downloads;
 mod duplicates;
+mod earlier_transactions;
 mod eviction;
 mod full_disk;
 mod future_stamps;
@@ -41,7 +42,7 @@ pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
 use self::slot_expiry::ExpiryProgress;
-use crate::arrivals::record_arrivals;
+use crate::arrivals::{record_arrivals, record_run};
 use crate::items::{BoardMap, TaskIndex};
 use crate::serialization::compute_hash;
 use crate::state::{Event, State};
@@ -257,12 +258,12 @@ impl<S: Store> Replica<S> {
             replica.apply_board_updates()?;
             replica.check_invariants()?;
             if replica.state.is_archive {
-                record_arrivals(
-                    &mut replica.store,
-                    &replica.flushed.0.visible,
-                    &replica.state.visible,
-                    replica.wall_s,
-                )?;
+                let (previous, state) = (&replica.flushed.0, &replica.state);
+                // A flush without events must need no space.
+                if state.visible != previous.visible || !replica.journal_record.is_empty() {
+                    record_run(&mut replica.store, state.volatile.run, &previous.visible)?;
+                }
+                record_arrivals(&mut replica.store, &previous.visible, &state.visible)?;
             }
             replica.write_journal_record()?;
             prepare(replica)?;
@@ -385,7 +386,7 @@ impl<S: Store> Replica<S> {
             self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
         let is_local = matches!(event, Event::Committed(_) | Event::CommittedDetached(_));
-        let was_hidden = self.state.hidden.clone();
+        let (was_hidden, listed) = (self.state.hidden.clone(), self.get_listed_state());
         if let Some(change) = self.state.apply_event(event, &self.store)? {
             self.has_unchecked_changes |= !is_local;
             let changed_boards =
@@ -394,12 +395,19 @@ impl<S: Store> Replica<S> {
             if !change.replaced_boards.is_empty() || !change.removed_boards.is_empty() {
                 self.frontier = Frontier::default();
             }
-            let Some(mut change) = change.hide_boards(&was_hidden, &self.state.hidden) else { return Ok(()) };
-            change.cursor = self.state.advance_cursor(&change);
-            change.cut = self.state.visible.to_dots();
-            self.changes.push(change);
+            let Some(change) = change.hide_boards(&was_hidden, &self.state.hidden) else { return Ok(()) };
+            let unlisted = listed.and_then(|before| self.find_unlisted_transactions(before, &change));
+            self.push_change(change);
+            unlisted.map_or(Ok(()), |event| self.record(event))?;
         }
         Ok(())
+    }
+
+    /// Stages `change`, which has led to the present state, for clients.
+    fn push_change(&mut self, mut change: Change) {
+        change.cursor = self.state.advance_cursor(&change);
+        change.cut = self.state.visible.to_dots();
+        self.changes.push(change);
     }
 
     /// The dot of the next local entry. Its writer is the highest of this device that the replica knows, so that a

@@ -217,6 +217,7 @@ pub(super) fn configure_state(state: &mut State, config: &ReplicaConfig, store: 
     state.volatile.relay_budget_bytes = config.relay_budget_bytes;
     state.volatile.retention = crate::state::Retention::new(config.retention_s);
     state.volatile.min_coalesced_count = config.min_coalesced_count;
+    state.volatile.run = crate::state::RunId::from_seed(config.seed);
     state.volatile.tuning = config.tuning;
     state.volatile.removal_count = store.get_removal_count();
     state.set_active_boards(state.active.clone());

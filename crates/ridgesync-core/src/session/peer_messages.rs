@@ -6,12 +6,13 @@ use super::wire::{CatchUp, Inventory, Purpose, Request, Stream};
 use crate::{BoardSet, Delivery, DotSet};
 
 pub(super) fn receive_inventory(
-    inventory: Inventory,
+    mut inventory: Inventory,
     inputs: &Inputs<'_>,
     peer: &mut Peer,
     channel: &mut Channel,
 ) {
-    let state = inputs.state;
+    let (state, previous_age) = (inputs.state, peer.inventory.as_ref().and_then(|previous| previous.age));
+    inventory.age = inventory.age.map(|age| age.restore_repeated_run(previous_age));
     let has_archived = !inventory.archived.is_subset(&state.archived);
     if has_archived {
         channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));

@@ -35,6 +35,7 @@ pub(crate) struct AddedState {
     pub lag_cut: crate::Cut,
     /// The history whose whole entries have been trimmed to the neighborhood. They are not requested again.
     pub trimmed_cut: crate::Cut,
+    pub unlisted_transactions: super::unlisted_transactions::UnlistedTransactions,
 }
 
 impl State {

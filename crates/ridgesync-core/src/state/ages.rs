@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::arrivals::{Arrival, find_arrival};
+use crate::arrivals::find_arrival;
 use crate::items::find_wall_s;
+use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
 use crate::{DeviceId, DotSet};
 
@@ -17,11 +18,27 @@ const MAX_CLOCK_DIFFERENCE_S: u64 = 300;
 /// The `archive` of an age whose `time_s` is only a device's own clock. It orders news, and is shown as unknown.
 const UNDATED_ARCHIVE: DeviceId = DeviceId::MAX;
 
+/// Names one run of an archive. The default stands for the runs of releases before 0.6.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(u32);
+
+impl RunId {
+    /// In an inventory, the run of the age in the previous one. It takes one byte.
+    const REPEATED: Self = Self(1);
+
+    /// It has 28 bits, which take four bytes.
+    pub(crate) fn from_seed(seed: u64) -> Self {
+        Self((compute_hash(&("run", seed)) as u32 >> 4).max(Self::REPEATED.0 + 1))
+    }
+}
+
 /// An instant in the life of an archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Age {
     /// The archive.
     pub archive: DeviceId,
+    /// Its run. A restored archive reaches the same `entry_count` with other entries.
+    pub run: RunId,
     /// Unix seconds by its clock, but no later than the clock of any device that has passed it on.
     pub time_s: u64,
     /// The size of the archive's visible cut at that instant, which orders the instants of one second.
@@ -47,16 +64,19 @@ impl Age {
         }
     }
 
+    /// This age for a peer that has received `previous`.
+    pub(crate) fn omit_repeated_run(self, previous: Option<Self>) -> Self {
+        let is_repeated = previous.is_some_and(|previous| previous.run == self.run);
+        Self { run: if is_repeated { RunId::REPEATED } else { self.run }, ..self }
+    }
+
+    /// Reverses [`Age::omit_repeated_run`].
+    pub(crate) fn restore_repeated_run(self, previous: Option<Self>) -> Self {
+        Self { run: previous.filter(|_| self.run == RunId::REPEATED).unwrap_or(self).run, ..self }
+    }
+
     fn get_order(self) -> (u64, u64) {
         (self.time_s, self.entry_count)
-    }
-}
-
-impl Arrival {
-    /// Whether the archive had the entry at `age`. A restored archive counts from a lower number again, so the time
-    /// must agree too.
-    pub fn precedes(self, age: Age) -> bool {
-        self.entry_count <= age.entry_count && self.wall_s <= age.time_s
     }
 }
 
@@ -109,7 +129,7 @@ impl State {
             let arrival = find_arrival(store, dot)?;
             entry_count = entry_count.min(arrival.map_or(0, |arrival| arrival.entry_count.saturating_sub(1)));
         }
-        Ok(has_times.then_some(Age { archive: self.device, time_s, entry_count }))
+        Ok(has_times.then_some(Age { archive: self.device, run: self.volatile.run, time_s, entry_count }))
     }
 
     /// Whether a stored age is ahead of `wall_s`. It would outrank every right one until the clock reaches it.

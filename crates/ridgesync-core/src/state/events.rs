@@ -146,6 +146,10 @@ pub(crate) enum Event {
         time_s: u64,
         wall_s: u64,
     },
+    /// Snapshots of these boards have made these dots visible.
+    TransactionsUnlisted(BoardSet, DotSet),
+    /// A change has listed these dots since, or none can.
+    TransactionsListed(DotSet),
 }
 
 impl State {
@@ -337,6 +341,8 @@ impl State {
                 }
                 self.neighborhood.insert_request(request, wall_s);
             }
+            TransactionsUnlisted(boards, dots) => self.added.unlisted_transactions.insert_gap(boards, dots),
+            TransactionsListed(dots) => self.added.unlisted_transactions.remove_dots(&dots),
             NeighborhoodExpired { wall_s } => self.neighborhood.expire(wall_s),
             Met { peer, is_archive, wall_s } => self.record_meeting(peer, is_archive, wall_s),
         }
@@ -349,8 +355,8 @@ impl State {
         let source = (!change.replaced_boards.is_empty())
             .then(|| [&*self.visible, &self.collect_write_offs()].map(DotSet::compute_hash));
         let cursor = &mut self.counters.cursor;
-        let summary =
-            (*cursor, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
+        let transactions = (&change.transactions, &change.earlier_transactions);
+        let summary = (*cursor, transactions, &change.replaced_boards, source, &change.removed_boards);
         *cursor = Cursor { change_count: cursor.change_count + 1, digest: compute_hash(&summary) as u32 };
         *cursor
     }

@@ -27,6 +27,7 @@ mod snapshot_needs;
 mod snapshots;
 mod stored;
 mod transfer;
+mod unlisted_transactions;
 mod write_offs;
 mod writer_table;
 
@@ -37,7 +38,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::added::AddedState;
 pub use self::added::STORE_FORMAT_VERSION;
-pub use self::ages::Age;
+pub use self::ages::{Age, RunId};
 pub(crate) use self::apply::LoadedStep;
 pub(crate) use self::closings::{Closing, KeepRule};
 pub(crate) use self::cuts::HeadSummary;
@@ -178,6 +179,7 @@ pub(crate) struct Volatile {
     /// The wall time of the last [`Replica::advance`](crate::Replica::advance).
     pub wall_s: Option<u64>,
     pub min_coalesced_count: Option<u32>,
+    pub run: RunId,
     /// The store's removal count when this state was flushed.
     pub removal_count: u64,
     /// Every dot that this run has removed from the log.

@@ -432,7 +432,7 @@ fn a_relay_keeps_what_it_downloads_under_a_slow_clock_or_from_a_fast_archive() {
         let (archive, time_s) = (ridgesync_core::DeviceId(ARCHIVE as u32), fleet.now.wall_s + error_s);
         let cut = fleet.replicas[ARCHIVE].view().visible_cut().clone();
         let age = ridgesync_core::Delivery::Age(
-            ridgesync_core::Age { archive, time_s, entry_count: cut.count_dots() },
+            ridgesync_core::Age { archive, run: Default::default(), time_s, entry_count: cut.count_dots() },
             cut,
         );
         fleet.replicas[relay].ingest(age, fleet.now).unwrap();

@@ -176,8 +176,15 @@ impl<'a> Observer<'a> {
         let query = ChangesQuery { after: Some(self.cursor.clone()), include_cut, follow: Some(false) };
         let mut cut = DotSet::new();
         for event in self.client.open_changes(&query)? {
-            let ChangeEvent { cursor, transactions, boards, replaced_boards, removed_boards, cut: advanced } =
-                event?;
+            let ChangeEvent {
+                cursor,
+                transactions,
+                boards,
+                replaced_boards,
+                removed_boards,
+                cut: advanced,
+                ..
+            } = event?;
             if !include_cut && !replaced_boards.is_empty() {
                 return Ok(StreamEnd::NeedsCut);
             }

@@ -98,6 +98,7 @@ impl EventSource {
         let event = ChangeEvent {
             cursor: change.cursor.to_string(),
             transactions: change.transactions.clone(),
+            earlier_transactions: change.earlier_transactions.clone(),
             boards: change.boards.clone(),
             replaced_boards: change.replaced_boards.clone(),
             removed_boards: change.removed_boards.clone(),

@@ -359,6 +359,10 @@ pub struct ChangeEvent {
     /// The transactions that became visible on active boards.
     #[schema(value_type = Vec<String>)]
     pub transactions: Vec<Dot>,
+    /// With `--no-coalescing`: transactions on `boards` that snapshots made visible in an earlier event. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub earlier_transactions: Vec<Dot>,
     /// The boards that changed.
     #[schema(value_type = Vec<String>)]
     pub boards: Vec<BoardId>,

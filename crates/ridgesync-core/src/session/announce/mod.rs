@@ -173,10 +173,10 @@ impl Announce {
             ..Inventory::default()
         };
         let has_steps = std::mem::replace(&mut self.known_step_count, step_count) != step_count;
-        if self.sent_inventory.replace(inventory.clone()).as_ref() != Some(&inventory)
-            || has_news
-            || has_steps
-        {
+        let previous = self.sent_inventory.replace(inventory.clone());
+        if previous.as_ref() != Some(&inventory) || has_news || has_steps {
+            inventory.age =
+                inventory.age.map(|age| age.omit_repeated_run(previous.and_then(|sent| sent.age)));
             (inventory.has_news, inventory.has_steps) = (has_news, has_steps);
             channel.send_time_context(inputs, None);
             channel.send(Message::Inventory(inventory));

@@ -12,7 +12,7 @@ fn list_messages() -> Vec<Message> {
     }
     let (device, stamp, bytes) = (DeviceId(7), Stamp(9), || vec![0xab]);
     let (age, position) = (
-        Some(Age { archive: device, time_s: 300, entry_count: 2 }),
+        Some(Age { archive: device, run: Default::default(), time_s: 300, entry_count: 2 }),
         SlotPosition { board: BoardId(5), item: bytes() },
     );
     let code = || SetCode { reference_id: 3, difference: bytes() };
