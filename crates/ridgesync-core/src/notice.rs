@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::duplicates::Redirection;
 use crate::{DeviceId, Dot, DotRange, RequestCopy};
 
 /// An order that the fleet authority signs, or a report that any device can issue.
@@ -29,6 +30,8 @@ pub enum Notice {
         /// The entry.
         dot: Dot,
     },
+    /// Some operations are on the items of a copy, which differ from those of another copy.
+    Redirection(Arc<Redirection>),
 }
 
 impl Notice {
@@ -55,6 +58,7 @@ impl Notice {
             Self::Revocation { .. } => true,
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),
             Self::ProvenRetry { dot } => dot.is_valid(),
+            Self::Redirection(redirection) => redirection.is_valid(),
             Self::WriteOff { range } => {
                 range.is_valid() && range.last - range.first < Self::MAX_WRITE_OFF_COUNT
             }

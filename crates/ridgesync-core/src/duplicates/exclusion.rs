@@ -5,6 +5,8 @@ use std::borrow::Cow;
 use smallvec::SmallVec;
 
 use super::index::{CopyIndex, CopyWrite};
+use super::redirection::RedirectionTarget;
+use super::{ItemWrite, WriteKind};
 use crate::entry::Exemption;
 use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
 use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
@@ -30,21 +32,34 @@ impl<'a> Exclusion<'a> {
         if self.dots.contains(entry.dot) {
             return Cow::default();
         }
-        let collect_void_stamps = |operation: &SliceOperation<'_>| -> SmallVec<[Stamp; 2]> {
-            let writes = self.list_copyable_writes(board, operation);
-            writes
-                .filter(|write| {
-                    write.entry_stamp < entry.stamp && !entry.has_exemption(Exemption::new(write.dot))
-                })
-                .map(|write| write.item.stamp)
-                .collect()
+        let collect_void_stamps =
+            |operation: &SliceOperation<'_>, is_redirected: bool| -> SmallVec<[Stamp; 2]> {
+                let writes = self.list_copyable_writes(board, operation);
+                writes
+                    .filter(|write| {
+                        write.entry_stamp < entry.stamp && !entry.has_exemption(Exemption::new(write.dot))
+                    })
+                    // The versions of earlier redirected operations go to the same item.
+                    .filter(|write| !(is_redirected && self.index.is_redirection(write.dot)))
+                    .map(|write| write.item.stamp)
+                    .collect()
+            };
+        let is_unchanged = |operation: SliceOperation<'_>| {
+            collect_void_stamps(&operation, false).is_empty()
+                && self.find_target(entry.dot, board, operation.key()).is_none()
         };
-        if parse_slice(slice).all(|operation| collect_void_stamps(&operation).is_empty()) {
+        if parse_slice(slice).all(is_unchanged) {
             return slice.into();
         }
         let mut filtered = Vec::with_capacity(slice.len());
         for mut operation in parse_slice(slice) {
-            let void_stamps = collect_void_stamps(&operation);
+            let target = self.find_target(entry.dot, board, operation.key());
+            let mut void_stamps = collect_void_stamps(&operation, target.is_some());
+            if let Some(target) = target {
+                operation.redirect((target.birth, target.incarnation), entry.stamp, target.void_stamp);
+                void_stamps.extend(collect_void_stamps(&operation, true));
+                void_stamps.push(target.void_stamp);
+            }
             if !void_stamps.is_empty() {
                 operation.remove_void_versions(board, entry.stamp, &void_stamps);
             }
@@ -68,27 +83,56 @@ impl<'a> Exclusion<'a> {
     }
 
     /// The exemptions of a new local entry with `slices`. Another write can have the stamp of a void one. Without them, each
-    /// repair that carries it would be filtered, and written again.
+    /// repair that carries it would be filtered, and written again. They also tell an edit of a void item from one of another
+    /// item with its birth.
     pub fn list_exemptions(self, slices: &[(BoardId, Vec<u8>)]) -> impl Iterator<Item = Exemption> + use<> {
         let mut dots = std::collections::BTreeSet::new();
         for (board, slice) in slices.iter().filter(|_| !self.dots.is_empty()) {
             for operation in parse_slice(slice) {
-                dots.extend(self.list_copyable_writes(*board, &operation).map(|write| write.dot));
+                let creates = self
+                    .list_writes(*board, operation.key())
+                    .filter(|write| write.item.is_create() && self.index.may_create_other_items(write.dot));
+                dots.extend(
+                    self.list_copyable_writes(*board, &operation).chain(creates).map(|write| write.dot),
+                );
             }
         }
         dots.into_iter().map(Exemption::new)
     }
 
-    /// Whether an excluded copy writes the item of `key` on `board`.
+    /// Whether an excluded copy or a redirected operation writes the item of `key` on `board`.
     pub fn has_write(self, board: BoardId, key: ItemKey<'_>) -> bool {
-        !self.dots.is_empty() && self.list_writes(board, key).next().is_some()
+        !self.dots.is_empty()
+            && (self.list_writes(board, key).next().is_some()
+                || self.list_redirected_writes(key).next().is_some())
     }
 
-    /// The greatest stamp with which an excluded copy brings the item of `key` to `board`, and the dot of that copy.
-    pub fn find_arrival(self, board: BoardId, key: ItemKey<'_>) -> Option<(Stamp, Dot)> {
-        let arrivals =
-            self.list_writes(board, key).filter(|write| write.item.is_arrival && write.item.board == board);
-        arrivals.map(|write| (write.item.stamp, write.dot)).max()
+    /// The greatest stamp with which an excluded copy brings the item of `key` to `board`, or a redirected operation shows
+    /// that it was there.
+    pub fn find_arrival(self, board: BoardId, key: ItemKey<'_>) -> Option<Stamp> {
+        let copied = self.list_writes(board, key).filter(|write| !self.index.is_redirection(write.dot));
+        let arrivals = copied.map(|write| &write.item).filter(|write| write.kind != WriteKind::Other);
+        let writes = arrivals.chain(self.list_redirected_writes(key));
+        writes.filter(|write| write.board == board).map(|write| write.stamp).max()
+    }
+
+    /// The create whose item gets the operation on `key` that the entry `dot` has on `board`, if that is another.
+    fn find_target(self, dot: Dot, board: BoardId, key: ItemKey<'_>) -> Option<RedirectionTarget> {
+        let mut redirections = self.index.list_redirections(key.id);
+        let (_, redirection, _) = redirections.find(|(id, redirection, write)| {
+            (redirection.dot, write.board, write.birth) == (dot, board, key.birth) && self.dots.contains(*id)
+        })?;
+        Some(redirection.target)
+    }
+
+    /// The writes that boards apply to the item of `key` in place of a void one.
+    fn list_redirected_writes(self, key: ItemKey<'_>) -> impl Iterator<Item = &'a ItemWrite> {
+        let redirections = self.index.list_redirections(key.id);
+        redirections
+            .filter(move |(id, redirection, _)| {
+                redirection.target.birth == key.birth && self.dots.contains(*id)
+            })
+            .map(|(.., write)| write)
     }
 
     fn list_writes(self, board: BoardId, key: ItemKey<'_>) -> impl Iterator<Item = &'a CopyWrite> {

@@ -1,12 +1,14 @@
 //! The union of all notices about copies, and which copies are void in a cut.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 
-use super::{ItemWrite, RequestCopy, list_correction_hashes};
+use super::redirection::RedirectionTarget;
+use super::{ItemWrite, Redirection, RequestCopy, list_correction_hashes};
 use crate::entry::RequestHash;
-use crate::items::{BoardState, ItemKey, Slot};
+use crate::items::{Birth, BoardState, ItemKey, Slot};
 use crate::{BoardId, Dot, DotSet, Notice, Stamp};
 
 /// Of the copies in a cut, the least counts. The order is total, so no set of notices makes all of them void.
@@ -36,6 +38,11 @@ pub(crate) struct CopyIndex {
     writes_by_id: HashMap<Vec<u8>, Vec<CopyWrite>>,
     writes_without_id: Vec<CopyWrite>,
     correction_hashes: HashSet<u64>,
+    /// The copies that create other items than some copy of their request.
+    differing_creators: HashSet<Dot>,
+    /// Each under its id. Boards apply a redirection if that is among their excluded dots.
+    redirections: BTreeMap<Dot, Arc<Redirection>>,
+    redirection_ids_by_item: HashMap<Vec<u8>, Vec<Dot>>,
 }
 
 impl CopyIndex {
@@ -48,8 +55,12 @@ impl CopyIndex {
             |notice: &Notice| if let Notice::ProvenRetry { dot } = notice { Some(*dot) } else { None };
         let retries = BTreeSet::from_iter(notices.clone().filter_map(get_retry).map(&find_current_dot));
         let mut index = Self::default();
-        for copies in notices.filter_map(Notice::get_copies) {
+        for copies in notices.clone().filter_map(Notice::get_copies) {
             let mut ranks = Vec::new();
+            let mut originals =
+                copies.iter().filter(|copy| !copy.is_correction).map(|copy| copy.creation_hash);
+            let has_differing_creates =
+                originals.next().is_some_and(|first| originals.any(|hash| hash != first));
             for copy @ &RequestCopy { is_correction, wall_s, stamp, .. } in copies {
                 let dot = find_current_dot(copy.dot);
                 ranks.push(Rank {
@@ -61,12 +72,32 @@ impl CopyIndex {
                 });
                 // Boards can still exclude the written-off dot.
                 [copy.dot, dot].into_iter().for_each(|dot| index.insert_description(dot, copy));
+                index.differing_creators.extend(has_differing_creates.then_some(dot));
             }
             index.correction_hashes.extend(list_correction_hashes(copies).map(|hash| hash.0));
             ranks.sort();
             index.groups.push(ranks);
         }
+        for notice in notices {
+            if let Notice::Redirection(redirection) = notice {
+                index.insert_redirection(redirection);
+            }
+        }
         index
+    }
+
+    /// The operations are void on their own items. If their entry becomes void, it has also written those that count.
+    fn insert_redirection(&mut self, redirection: &Arc<Redirection>) {
+        let (id, applied) = (redirection.compute_id(), redirection.describe_operations(true));
+        self.insert_description(id, &redirection.describe_operations(false));
+        if self.contains(redirection.dot) {
+            self.insert_description(redirection.dot, &applied);
+        }
+        self.descriptions.entry(id).or_default().insert(applied);
+        for item in BTreeSet::from_iter(redirection.writes.iter().filter_map(|write| write.id.clone())) {
+            self.redirection_ids_by_item.entry(item).or_default().push(id);
+        }
+        self.redirections.insert(id, redirection.clone());
     }
 
     fn insert_description(&mut self, dot: Dot, copy: &RequestCopy) {
@@ -94,7 +125,48 @@ impl CopyIndex {
         self.correction_hashes.contains(&hash.0)
     }
 
-    /// The void copies among the dots for which `is_in_cut` holds.
+    pub fn may_create_other_items(&self, dot: Dot) -> bool {
+        self.differing_creators.contains(&dot)
+    }
+
+    /// A description of the copy `dot`, with births if any has them.
+    pub fn find_description(&self, dot: Dot) -> Option<&RequestCopy> {
+        self.descriptions
+            .get(&dot)?
+            .iter()
+            .max_by_key(|copy| copy.list_creates().filter(|write| write.birth != Birth::Unknown).count())
+    }
+
+    /// The members of `dots` that are in `cut`, or are the id of a redirection whose entry is.
+    pub fn select_in_cut(&self, dots: &DotSet, cut: &DotSet) -> DotSet {
+        let redirections =
+            self.redirections.iter().filter(|(id, other)| dots.contains(**id) && cut.contains(other.dot));
+        dots.intersection(cut).union(&redirections.map(|(id, _)| *id).collect())
+    }
+
+    /// `dots` without the redirections whose void copy is not among them.
+    pub fn remove_early_redirections(&self, dots: DotSet) -> DotSet {
+        let early = self.redirections.iter().filter(|(_, other)| !dots.contains(other.target.void_dot));
+        dots.difference(&early.map(|(id, _)| *id).collect())
+    }
+
+    pub(super) fn is_redirection(&self, dot: Dot) -> bool {
+        self.redirections.contains_key(&dot)
+    }
+
+    /// The redirections that name an item with `id`, each with its own id and a write of that item.
+    pub(super) fn list_redirections(
+        &self,
+        id: &[u8],
+    ) -> impl Iterator<Item = (Dot, &Redirection, &ItemWrite)> {
+        self.redirection_ids_by_item.get(id).into_iter().flatten().flat_map(move |dot| {
+            let redirection = &*self.redirections[dot];
+            let writes = redirection.writes.iter().filter(move |write| write.id.as_deref() == Some(id));
+            writes.map(move |write| (*dot, redirection, write))
+        })
+    }
+
+    /// The void copies among the dots for which `is_in_cut` holds, and the ids of the redirections that then apply.
     pub fn find_void_dots(&self, is_in_cut: impl Fn(Dot) -> bool) -> DotSet {
         let mut void_dots = Vec::new();
         for ranks in &self.groups {
@@ -103,7 +175,15 @@ impl CopyIndex {
                 void_dots.extend(present.map(|rank| rank.dot));
             }
         }
-        void_dots.into_iter().collect()
+        let void_dots = DotSet::from_iter(void_dots);
+        let applied = self.redirections.iter().filter(|(_, redirection)| {
+            let RedirectionTarget { void_dot, counted_dot, .. } = redirection.target;
+            is_in_cut(redirection.dot)
+                && void_dots.contains(void_dot)
+                && is_in_cut(counted_dot)
+                && !void_dots.contains(counted_dot)
+        });
+        void_dots.union(&applied.map(|(id, _)| *id).collect())
     }
 
     /// The copies that make `dot` void, the least first.
@@ -113,7 +193,8 @@ impl CopyIndex {
             .iter()
             .filter_map(|ranks| Some(&ranks[..ranks.iter().position(|rank| rank.dot == dot)?]));
         let ranks = BTreeSet::from_iter(lower.flatten().copied().filter(|rank| !rank.is_correction));
-        ranks.into_iter().map(|rank| rank.dot)
+        let counted = self.redirections.get(&dot).map(|redirection| redirection.target.counted_dot);
+        ranks.into_iter().map(|rank| rank.dot).chain(counted)
     }
 
     /// The boards on which the copies `dots` have slices.

@@ -7,6 +7,7 @@ mod comparison;
 mod corrections;
 mod exclusion;
 mod index;
+mod redirection;
 
 use serde::{Deserialize, Serialize};
 
@@ -14,14 +15,17 @@ pub(crate) use self::comparison::is_same_request;
 pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correction_hashes};
 pub(crate) use self::exclusion::Exclusion;
 pub(crate) use self::index::CopyIndex;
-use crate::items::{Birth, Effect, ItemKey, find_wall_s, parse_slice};
+pub use self::redirection::Redirection;
+pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
+use crate::items::{Birth, Effect, ItemKey, SliceOperation, find_wall_s, parse_slice};
+use crate::serialization::compute_hash;
 use crate::{BoardId, Dot, EntryRef, Stamp};
 
 /// A copy that writes more items lists only their births. Every device receives each notice ahead of all entries.
 const MAX_LISTED_ID_COUNT: usize = 64;
 
 /// What a device must know of an entry to exclude it. It may never receive that entry, but only moves that copied from it.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestCopy {
     dot: Dot,
     stamp: Stamp,
@@ -30,6 +34,8 @@ pub struct RequestCopy {
     is_correction: bool,
     /// The hash from which the request hashes of the entry's compensations derive, if it has additions.
     compensation_seed: Option<u64>,
+    /// A hash of the keys of the items that it creates.
+    creation_hash: u32,
     boards: Vec<BoardId>,
     writes: Vec<ItemWrite>,
 }
@@ -42,35 +48,44 @@ struct ItemWrite {
     id: Option<Vec<u8>>,
     birth: Birth,
     stamp: Stamp,
-    /// Whether the item is created on `board`, or moves there.
-    is_arrival: bool,
+    kind: WriteKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum WriteKind {
+    Create { incarnation: Stamp },
+    MoveIn,
+    Other,
 }
 
 impl RequestCopy {
     /// Describes the whole `entry`.
     pub(crate) fn new(entry: EntryRef<'_>) -> Self {
+        let mut copy = Self::with_all_ids(entry);
+        if copy.writes.len() > MAX_LISTED_ID_COUNT {
+            copy.writes.iter_mut().for_each(|write| write.id = None);
+            copy.writes.sort();
+            copy.writes.dedup();
+        }
+        copy
+    }
+
+    /// Like [`RequestCopy::new`], without the limit of a notice.
+    pub(crate) fn with_all_ids(entry: EntryRef<'_>) -> Self {
         let mut writes = Vec::new();
         for (board, slice) in entry.slices() {
             let operations = parse_slice(slice).filter(|operation| !operation.effect.is_addition());
-            writes.extend(operations.map(|operation| ItemWrite {
-                board,
-                id: Some(operation.item.to_vec()),
-                birth: operation.birth,
-                stamp: operation.get_stamp(entry.stamp),
-                is_arrival: matches!(operation.effect, Effect::Create { .. } | Effect::MoveIn { .. }),
-            }));
+            writes.extend(operations.map(|operation| ItemWrite::new(entry, board, &operation)));
         }
-        if writes.len() > MAX_LISTED_ID_COUNT {
-            writes.iter_mut().for_each(|write| write.id = None);
-            writes.sort();
-            writes.dedup();
-        }
+        let created_keys =
+            writes.iter().filter(|write| write.is_create()).map(|write| (&write.id, write.birth));
         Self {
             dot: entry.dot,
             stamp: entry.stamp,
             wall_s: find_wall_s(entry),
             is_correction: false,
             compensation_seed: corrections::compute_compensation_seed(entry),
+            creation_hash: compute_hash(&Vec::from_iter(created_keys)) as u32,
             boards: entry.slices().map(|(board, _)| board).collect(),
             writes,
         }
@@ -79,9 +94,32 @@ impl RequestCopy {
     pub(crate) fn get_dot(&self) -> Dot {
         self.dot
     }
+
+    fn list_creates(&self) -> impl Iterator<Item = &ItemWrite> {
+        self.writes.iter().filter(|write| write.is_create())
+    }
 }
 
 impl ItemWrite {
+    /// Describes `operation`, which `entry` has on `board`.
+    fn new(entry: EntryRef<'_>, board: BoardId, operation: &SliceOperation<'_>) -> Self {
+        Self {
+            board,
+            id: Some(operation.item.to_vec()),
+            birth: operation.birth,
+            stamp: operation.get_stamp(entry.stamp),
+            kind: match operation.effect {
+                Effect::Create { .. } => WriteKind::Create { incarnation: operation.incarnation },
+                Effect::MoveIn { .. } => WriteKind::MoveIn,
+                _ => WriteKind::Other,
+            },
+        }
+    }
+
+    fn is_create(&self) -> bool {
+        matches!(self.kind, WriteKind::Create { .. })
+    }
+
     /// Whether the slot of `key` on `board` may belong to the written item.
     fn may_name_item(&self, board: BoardId, key: ItemKey<'_>) -> bool {
         self.id.as_ref().is_none_or(|id| id == key.id)

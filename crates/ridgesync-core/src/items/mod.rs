@@ -77,4 +77,4 @@ pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
 pub(crate) use translation::has_untranslated_operation;
 pub use translation::{ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
-pub(crate) use void_versions::{build_initial_values, build_undeletion, find_overruled_delete, lacks_create};
+pub(crate) use void_versions::{build_undeletion, find_overruled_delete};

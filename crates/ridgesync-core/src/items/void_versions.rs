@@ -1,18 +1,46 @@
 //! What becomes of the operations that have followed a void entry. `duplicates` explains those.
 //!
 //! A move or a repair loses the versions that it has copied. An edit or a move keeps its item, even if only that entry
-//! had created it or overruled its delete.
+//! had overruled its delete.
 
-use super::orphans::SUBSTITUTE_CREATE_STAMP;
 use super::repair_scope::RepairScope;
 use super::reserved_names::Target;
 use super::{
-    Address, BoardMap, Content, Effect, ItemKey, Location, LoggedOperation, Register, SliceOperation,
-    SlotData, StampedField, parse_slice,
+    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, LoggedOperation, Register, SliceOperation,
+    SlotData,
 };
-use crate::{BoardId, Dot, EntryRef, Stamp};
+use crate::{BoardId, Dot, Stamp};
 
 impl SliceOperation<'_> {
+    /// Makes this operation, from an entry with `entry_stamp`, one on the item with this birth and incarnation. A void create with
+    /// `void_stamp` had begun its own item, so lower versions belong to an earlier one with the same birth.
+    pub(crate) fn redirect(
+        &mut self,
+        (birth, incarnation): (Birth, Stamp),
+        entry_stamp: Stamp,
+        void_stamp: Stamp,
+    ) {
+        let own_stamp = self.get_stamp(entry_stamp);
+        self.birth = birth;
+        if !matches!(self.effect, Effect::Delete { .. }) {
+            self.incarnation = incarnation;
+        }
+        let is_departure = matches!(self.effect, Effect::MoveOut { .. }) || self.effect.is_delete();
+        if let Some(facts) =
+            self.facts.as_mut().filter(|facts| is_departure && facts.ended_move == Stamp::ZERO)
+        {
+            facts.ended_move = Stamp::MAX;
+        }
+        if let Effect::MoveOut { content, .. } | Effect::MoveIn { content } | Effect::Repair { content, .. } =
+            &mut self.effect
+        {
+            let is_kept = |stamp: Stamp| stamp >= void_stamp || stamp == own_stamp;
+            content.created = Stamp::ZERO;
+            content.fields.retain(|field| is_kept(field.stamp));
+            content.absent.retain(|field| is_kept(field.stamp));
+        }
+    }
+
     /// Removes the versions with `void_stamps` from this operation, which is on `board` in an entry with `entry_stamp`. The values
     /// that those had overwritten are then stranded, so an ordinary repair carries them.
     pub(crate) fn remove_void_versions(&mut self, board: BoardId, entry_stamp: Stamp, void_stamps: &[Stamp]) {
@@ -111,41 +139,10 @@ pub(crate) fn build_undeletion<E>(
     Ok(None)
 }
 
-/// Whether clients have written to the item of `key` on `board`, although `boards` have no create of it from a client.
-pub(crate) fn lacks_create(boards: &BoardMap, (board, key): (BoardId, ItemKey<'_>)) -> bool {
-    let birth_board = key.birth.board().unwrap_or(board);
-    let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
-    boards.contains_key(&birth_board)
-        && scope.find_winner().is_some()
-        && scope.slots().iter().all(|(_, slot)| slot.content.created <= SUBSTITUTE_CREATE_STAMP)
-}
-
-/// The repair on `board` that gives such an item the missing fields with which the `void` entry brought it there. They lose to
-/// every write of a client.
-pub(crate) fn build_initial_values(
-    boards: &BoardMap,
-    (board, key): (BoardId, ItemKey<'_>),
-    void: EntryRef<'_>,
-) -> Option<Vec<u8>> {
-    let slot = boards.get(&board)?.get_slot_by_key(key)?.parse();
-    let (_, slice) = void.slices().find(|(other, _)| *other == board)?;
-    let values = match parse_slice(slice).find(|operation| operation.key() == key)?.effect {
-        Effect::Create { fields, .. } => Vec::from_iter(fields.iter().map(|field| (field.name, field.value))),
-        effect => effect.content()?.fields.iter().map(|field| (field.name, field.value)).collect(),
-    };
-    let missing =
-        values.into_iter().filter(|(name, _)| slot.content.get_stamp(name) < Some(SUBSTITUTE_CREATE_STAMP));
-    let fields =
-        missing.map(|(name, value)| StampedField::new(name, SUBSTITUTE_CREATE_STAMP, value)).collect();
-    let content =
-        Some(Content { fields, ..Content::default() }).filter(|content| !content.fields.is_empty())?;
-    Some(slot.encode_repair_with_keys(content, Default::default()))
-}
-
 #[cfg(test)]
 mod tests {
+    use super::super::AbsentField;
     use super::super::reserved_names::{MINIMUM_PREFIX, format_name};
-    use super::super::{AbsentField, Birth};
     use super::*;
 
     #[test]

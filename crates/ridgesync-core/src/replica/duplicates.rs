@@ -43,7 +43,7 @@ impl<S: Store> Replica<S> {
         if has_correction {
             groups.extend(self.state.notices.keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
         }
-        self.record_notices(self.build_notices(groups, retries)?)
+        self.record_notices(self.build_notices(groups, retries)?).map(drop)
     }
 
     /// Indexes some of the entries that an earlier release has stored. Returns whether there were any.
@@ -64,15 +64,16 @@ impl<S: Store> Replica<S> {
     pub(super) fn learn_duplicates(&mut self, notices: Vec<Notice>) -> Result<(), StoreError> {
         let groups = notices.iter().filter_map(Notice::get_copies).map(<[_]>::to_vec).collect();
         let extended = self.build_notices(groups, BTreeSet::new())?;
-        self.record_notices(notices.into_iter().chain(extended).collect())
+        self.record_notices(notices.into_iter().chain(extended).collect()).map(drop)
     }
 
-    fn record_notices(&mut self, mut notices: BTreeSet<Notice>) -> Result<(), StoreError> {
+    /// Returns whether any is new.
+    pub(super) fn record_notices(&mut self, mut notices: BTreeSet<Notice>) -> Result<bool, StoreError> {
         notices.retain(|notice| !self.state.notices.contains_key(notice));
         if notices.is_empty() {
-            Ok(())
+            Ok(false)
         } else {
-            self.record(Event::DuplicatesLearned(notices.into_iter().collect()))
+            self.record(Event::DuplicatesLearned(notices.into_iter().collect())).map(|()| true)
         }
     }
 

@@ -2,15 +2,18 @@
 //! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
 //! that work for which its boards suffice.
 
+mod redirections;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::redirections::RedirectionSearch;
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_initial_values,
-    build_orphan_repair, build_restoration, build_undeletion, build_value_restoration, can_identify_orphan,
-    find_overruled_delete, has_substituted_copy, is_orphan, lacks_create, may_have_unmarked_substitute,
-    needs_restoration, parse_slice, visit_changed_slots,
+    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_orphan_repair,
+    build_restoration, build_undeletion, build_value_restoration, can_identify_orphan, find_overruled_delete,
+    has_substituted_copy, is_orphan, may_have_unmarked_substitute, needs_restoration, parse_slice,
+    visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time};
@@ -40,6 +43,8 @@ pub(super) struct RestorationProgress {
     /// Whether archived entries were not visible at the last examination.
     was_behind: bool,
     search: Option<LogSearch>,
+    /// Tablets have it too.
+    redirections: RedirectionSearch,
 }
 
 /// One pass over the log.
@@ -59,13 +64,19 @@ impl<S: Store> Replica<S> {
     /// On an archive, does one unit of linking orphans and restoring values. Returns whether there may be more at once: a
     /// long search of the log continues only with the next delivery or maintenance.
     pub(super) fn repair_orphans(&mut self, now: Time) -> Result<bool, StoreError> {
+        if self.redirect_operations()? {
+            return Ok(true);
+        }
         if !(self.state.is_archive || self.state.archived.is_empty()) || !self.writes_repairs() {
-            self.restoration = RestorationProgress::default();
+            self.restoration.reset(DotSet::new());
+            return Ok(false);
+        }
+        // An item of a void copy is no orphan once its operations have been redirected.
+        if self.restoration.redirections.is_running() {
             return Ok(false);
         }
         if self.restoration.write_offs != self.state.applied_write_offs {
-            let write_offs = self.state.applied_write_offs.clone();
-            self.restoration = RestorationProgress { write_offs, ..RestorationProgress::default() };
+            self.restoration.reset(self.state.applied_write_offs.clone());
         }
         Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
     }
@@ -73,6 +84,7 @@ impl<S: Store> Replica<S> {
     /// Restores what the staged changes need, so that an archive shows a conflict with its outcome. It does not continue a
     /// search of a long log, which would delay every commit.
     pub(super) fn restore_staged_slots(&mut self) -> Result<(), StoreError> {
+        self.redirect_operations()?;
         if let Some(wall_s) = self.state.volatile.wall_s.filter(|_| self.restoration.search.is_none()) {
             let now = Time { wall_s, ..Time::default() };
             // The first call can end after linking orphans.
@@ -87,7 +99,7 @@ impl<S: Store> Replica<S> {
     fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         let boards = self.state.boards.clone();
         let earlier = std::mem::replace(&mut self.restoration.examined_boards, boards.clone());
-        let (mut orphans, mut void_arrivals) = (Vec::new(), Vec::new());
+        let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
             // The empty id is that of the board's properties.
@@ -98,11 +110,6 @@ impl<S: Store> Replica<S> {
                 return;
             }
             let has_write_offs = self.may_lack_operations((board, slot.key()));
-            if has_write_offs
-                && let Some((_, dot)) = self.state.get_exclusion().find_arrival(board, slot.key())
-            {
-                void_arrivals.push((get_slot_key(), dot));
-            }
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
@@ -133,33 +140,12 @@ impl<S: Store> Replica<S> {
         for (_, (id, birth, board)) in orphans {
             has_written |= self.repair_orphan((board, ItemKey { id: &id, birth }), now)?;
         }
-        for ((id, birth, board), dot) in void_arrivals {
-            has_written |= self.restore_initial_values((board, ItemKey { id: &id, birth }), dot, now)?;
-        }
         Ok(has_written)
     }
 
     /// Whether a written-off entry or a void copy may have written the item of `key` on `board`. Both leave the same gaps.
     fn may_lack_operations(&self, (board, key): (BoardId, ItemKey<'_>)) -> bool {
         !self.state.applied_write_offs.is_empty() || self.state.get_exclusion().has_write(board, key)
-    }
-
-    /// Gives the item of the slot `target` the values in the entry `void_dot`, if only a void copy has created it. Returns whether
-    /// it wrote an entry.
-    fn restore_initial_values(
-        &mut self,
-        target: (BoardId, ItemKey<'_>),
-        void_dot: Dot,
-        now: Time,
-    ) -> Result<bool, StoreError> {
-        let mut repair = None;
-        if lacks_create(&self.state.boards, target) {
-            self.store.scan_entries(&[void_dot.into()], &mut |void| {
-                repair = build_initial_values(&self.state.boards, target, void)
-            })?;
-        }
-        repair
-            .map_or(Ok(false), |slice| self.append_restoration(&mut [(target.0, slice)], now).map(|()| true))
     }
 
     /// Repairs the slot of `key` on `board` if it is still an orphan. Returns whether it wrote an entry.
@@ -249,7 +235,7 @@ impl<S: Store> Replica<S> {
         find_overruled_delete(
             &self.state.boards,
             target,
-            self.state.get_exclusion().find_arrival(board, key)?.0,
+            self.state.get_exclusion().find_arrival(board, key)?,
         )
     }
 
@@ -345,6 +331,11 @@ impl LogSearch {
 }
 
 impl RestorationProgress {
+    /// Has all slots examined again under `write_offs`.
+    fn reset(&mut self, write_offs: DotSet) {
+        *self = Self { write_offs, redirections: std::mem::take(&mut self.redirections), ..Self::default() };
+    }
+
     /// The running search, or a new one if slots are queued.
     fn take_search(&mut self) -> Option<LogSearch> {
         if self.search.is_some() || self.queued.is_empty() {

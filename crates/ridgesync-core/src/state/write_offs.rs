@@ -99,8 +99,9 @@ impl State {
 
     /// Equal on devices that have applied the same write-offs, and whose boards exclude the same void copies in `cut`.
     pub fn compute_exclusion_digest(&self, cut: &DotSet) -> u32 {
-        let excluded = self.get_excluded_dots().iter().filter(|dot| cut.contains(*dot));
+        let excluded = self.get_copy_index().select_in_cut(self.get_excluded_dots(), cut);
         excluded
+            .iter()
             .map(|dot| compute_hash(&(dot.sequence, dot.writer.0)) as u32)
             .fold(self.compute_write_off_digest(), u32::wrapping_add)
     }

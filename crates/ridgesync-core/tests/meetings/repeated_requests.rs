@@ -1,6 +1,7 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
 mod random_histories;
+mod redirections;
 
 use std::collections::BTreeMap;
 
@@ -220,21 +221,6 @@ fn a_void_delete_does_not_revive_a_task_that_was_deleted_before_the_retry() {
     commit_request(&mut fleet, MATE, &request, "unseen");
     commit_request(&mut fleet, TABLET, &request, "0");
     assert_eq!(find_outcome(&mut fleet, "t"), None);
-}
-
-#[test]
-fn a_moved_task_of_a_retried_replacement_stays_beside_that_of_the_first_commit() {
-    let (mut fleet, backup) = create_fleet();
-    let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
-    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
-    restore_from_snapshots(&mut fleet, &backup);
-    commit_request(&mut fleet, TABLET, &requests[0], "0");
-    commit_request(&mut fleet, TABLET, &requests[1], "1");
-    let move_request = build_move(&fleet, 'X', 'Y');
-    commit_request(&mut fleet, TABLET, &move_request, "move");
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
-    fleet.commit(MATE, build_delete(&fleet, 'X', "t"));
-    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
 }
 
 #[test]

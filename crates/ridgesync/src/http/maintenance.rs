@@ -56,7 +56,7 @@ impl TryFrom<&SignedNotice> for NoticeRequest {
                 last: range.last_dot(),
                 signature,
             },
-            Notice::Duplicates { .. } | Notice::ProvenRetry { .. } => {
+            Notice::Duplicates { .. } | Notice::ProvenRetry { .. } | Notice::Redirection(_) => {
                 let message = "notice reports a repeated request: expected a revocation or a write-off";
                 return Err(crate::Error::InvalidArgument(message.to_owned()));
             }

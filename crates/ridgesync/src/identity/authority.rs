@@ -123,7 +123,10 @@ fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedN
                 "write-off range {first} to {last} must have 1 to {limit} entries"
             )));
         }
-        Notice::WriteOff { .. } | Notice::Duplicates { .. } | Notice::ProvenRetry { .. } => {}
+        Notice::WriteOff { .. }
+        | Notice::Duplicates { .. }
+        | Notice::ProvenRetry { .. }
+        | Notice::Redirection(_) => {}
     }
     let signature = authority.key().sign(&notice.to_bytes()).expect("Ed25519 signing cannot fail");
     Ok(SignedNotice { notice, signature })

@@ -15,7 +15,8 @@ use crate::{BoardId, BoardSet, Dot, DotSet};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct VoidCopies {
-    /// The members of the visible cut that the active boards are computed without.
+    /// The members of the visible cut that the active boards are computed without, and the ids of the redirections that they
+    /// apply.
     excluded: DotSet,
     /// The void copies of the visible cut, as of the last [`State::update_void_copies`].
     void_dots: DotSet,
@@ -43,6 +44,11 @@ impl State {
         &self.replacements.void_copies.excluded
     }
 
+    /// What the active boards exclude once they have been replaced.
+    pub fn get_void_dots(&self) -> &DotSet {
+        &self.replacements.void_copies.void_dots
+    }
+
     pub fn get_exclusion(&self) -> Exclusion<'_> {
         Exclusion::new(self.get_copy_index(), &self.replacements.void_copies.excluded)
     }
@@ -62,11 +68,9 @@ impl State {
 
     /// The copies that the active boards exclude once `added` has entered the visible cut by a step.
     pub(in crate::state) fn find_excluded_after(&self, added: &DotSet) -> DotSet {
-        let void_dots = self.find_void_dots_with(added);
-        self.replacements
-            .void_copies
-            .excluded
-            .union(&void_dots.intersection(added).difference(self.get_detached_dots()))
+        let (index, void_dots) = (self.get_copy_index(), self.find_void_dots_with(added));
+        let entering = index.select_in_cut(&void_dots, &added.difference(self.get_detached_dots()));
+        index.remove_early_redirections(self.replacements.void_copies.excluded.union(&entering))
     }
 
     /// Sets the result of [`State::find_excluded_after`], before that step is applied.
@@ -118,7 +122,9 @@ impl State {
 
     /// The active boards that cannot be taken to `cut` as they are, since other copies are void there.
     pub fn find_boards_with_void_copies(&self, cut: &DotSet) -> BoardSet {
-        let void_dots = self.find_void_dots(cut).intersection(&self.visible.union(self.get_detached_dots()));
+        let void_dots = self
+            .get_copy_index()
+            .select_in_cut(&self.find_void_dots(cut), &self.visible.union(self.get_detached_dots()));
         self.select_affected_boards(&subtract_symmetrically(
             &void_dots,
             &self.replacements.void_copies.excluded,
@@ -160,8 +166,9 @@ impl State {
         cut: &DotSet,
     ) -> bool {
         let differing = subtract_symmetrically(&self.select_excluded(origin), dots);
-        let differing = differing.intersection(&origin.cut).intersection(cut);
-        !self.get_copy_index().affects_board(&differing, board, &piece.slots)
+        let index = self.get_copy_index();
+        let differing = index.select_in_cut(&index.select_in_cut(&differing, &origin.cut), cut);
+        !index.affects_board(&differing, board, &piece.slots)
     }
 
     /// The void copies that the snapshots with `origin` exclude.

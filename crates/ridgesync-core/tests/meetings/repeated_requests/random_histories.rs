@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{Effect, ItemKey, Operation, ValueRef, parse_slice};
+use ridgesync_core::items::{Effect, ItemKey, Operation, SliceOperation, ValueRef, parse_slice};
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
-    BoardId, DeviceId, Dot, DotSet, Entry, MemoryStore, Replica, ReplicaConfig, Stamp, Tuning,
+    BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, MemoryStore, Replica, ReplicaConfig, Stamp, Tuning,
 };
 use serde_json::{Value, json};
 
@@ -189,7 +189,7 @@ impl History {
         let (mut entries, dots) = (Vec::new(), DotSet::from_iter(counted.into_iter().copied()));
         self.fleet.replicas[HUB]
             .store()
-            .scan_dots(&dots, &mut |entry| entries.push(entry.to_entry()))
+            .scan_dots(&dots, &mut |entry| entries.push(redirect_operations(entry, view.filter_entry(entry))))
             .unwrap();
         let writes = collect_writes(&entries);
         let mut shown = BTreeMap::new();
@@ -211,9 +211,8 @@ impl History {
             let Some((_, slot)) = actual else { continue };
             let values = slot.content.fields.iter().filter(|field| field.value != ValueRef::Null);
             let values = BTreeMap::from_iter(values.map(|field| (field.name, field.value)));
-            // An item that only a void entry has created also keeps the values of that entry.
             assert!(
-                !has_create || values.keys().eq(fields.keys()),
+                has_create && values.keys().eq(fields.keys()),
                 "{key:?} has {values:?}, expected {fields:?}"
             );
             for (name, versions) in fields {
@@ -229,6 +228,19 @@ impl History {
 
 fn list_counted_boards(device: usize) -> [char; 2] {
     if device == 3 { ['Y', 'Z'] } else { ['X', 'Y'] }
+}
+
+/// `entry` with the births that its operations have in `filtered`, and with all its versions.
+fn redirect_operations(entry: EntryRef<'_>, filtered: Option<Entry>) -> Entry {
+    let Some(filtered) = filtered else { return entry.to_entry() };
+    let slices = entry.slices().zip(filtered.as_ref().slices()).map(|((board, slice), (_, filtered))| {
+        let mut bytes = Vec::new();
+        for (operation, other) in parse_slice(slice).zip(parse_slice(filtered)) {
+            SliceOperation { birth: other.birth, ..operation }.write(&mut bytes);
+        }
+        (board, bytes)
+    });
+    entry.with_slices(Vec::from_iter(slices).iter().map(|(board, bytes)| (*board, &bytes[..])))
 }
 
 /// What clients have written to one task.
