@@ -1,5 +1,5 @@
 """Expected: a repeated request that replaces a task leaves one task, which follows a later move.
-Open: the retry's task is another item. The move keeps it, and the first commit's task stays on its board.
+Otherwise: the retry's task is another item, which the move keeps beside the first commit's task.
 """
 
 from support.case import check_condition
