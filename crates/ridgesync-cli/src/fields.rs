@@ -9,14 +9,19 @@ use serde_json::json;
 /// The counter that commands use unless told otherwise.
 pub const DEFAULT_COUNTER: &str = "count";
 
-/// A value gets a type other than text only if its JSON form is what was typed, so `007` and `1.10` stay text.
+/// Reads `NAME=VALUE`.
 pub fn parse_field(text: &str) -> Result<(String, Value)> {
     let (name, value) = text
         .split_once('=')
         .filter(|(name, _)| !name.is_empty())
         .context("expected NAME=VALUE, such as status=done")?;
-    let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == value;
-    Ok((name.to_owned(), serde_json::from_str(value).ok().filter(is_exact).unwrap_or_else(|| value.into())))
+    Ok((name.to_owned(), parse_value(value)))
+}
+
+/// A value gets a type other than text only if its JSON form is what was typed, so `007` and `1.10` stay text.
+pub fn parse_value(text: &str) -> Value {
+    let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == text;
+    serde_json::from_str(text).ok().filter(is_exact).unwrap_or_else(|| text.into())
 }
 
 /// Fails if `fields`, which come from `parameter`, give one name two values: the map could keep only one.

@@ -3,6 +3,7 @@
 mod allocator;
 mod client;
 mod commands;
+mod conditions;
 mod directory;
 mod fields;
 #[cfg(feature = "fleet")]
@@ -11,6 +12,7 @@ mod fleet_tools;
 mod glibc_malloc;
 mod input;
 mod interchange;
+mod item_tables;
 mod output;
 
 use std::io::{self, Write};
@@ -22,7 +24,7 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    board, compact, conflicts, contacts, enrollment, history, item, links, node, notice, status, sync,
+    board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, status, sync,
     transaction, watch,
 };
 use crate::interchange::{export, import};
@@ -50,6 +52,8 @@ enum Command {
     Board(WithClient<board::BoardArguments>),
     /// Show, create, edit and delete tasks and supplies
     Item(WithClient<item::ItemArguments>),
+    /// Find items across boards in one atomic view, and watch how the result changes
+    Find(WithClient<find::FindArguments>),
     /// Move a task to another board and draw supplies, in one transaction
     Move(WithClient<transaction::MoveArguments>),
     /// Commit a transaction that is written as JSON
@@ -117,6 +121,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Node(arguments) => node::run_node(arguments),
         Command::Board(arguments) => arguments.run(board::run_board_command),
         Command::Item(arguments) => arguments.run(item::run_item_command),
+        Command::Find(arguments) => arguments.run(find::find_items),
         Command::Move(arguments) => arguments.run(transaction::move_task),
         Command::Commit(arguments) => arguments.run(transaction::commit_file),
         Command::Request(arguments) => arguments.run(transaction::print_request_outcome),

@@ -1,6 +1,6 @@
 //! `ridgesync board`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use ridgesync::core::{BoardId, BoardStatus};
@@ -12,7 +12,8 @@ use serde_json::json;
 
 use crate::directory::{Directory, format_state};
 use crate::fields::{collect_fields, format_value, parse_field};
-use crate::output::{Output, escape_controls, format_count, format_list, format_table, print_warning};
+use crate::item_tables::{format_items, format_pending_tasks};
+use crate::output::{Output, escape_controls, format_count, format_list, print_warning};
 
 #[derive(clap::Args)]
 pub struct BoardArguments {
@@ -207,7 +208,7 @@ fn find_items(
         let items: Vec<_> = page.items.iter().map(|found| (&found.id, &found.item)).collect();
         let summary =
             format!("{} of {}.", items.len(), format_count(page.total_count.unwrap_or(0), "matching item"));
-        let table = (!items.is_empty()).then(|| format_items("ITEM", &items));
+        let table = (!items.is_empty()).then(|| format_board_items("ITEM", &items));
         let parts = format_pending_tasks(directory, &page.pending).into_iter().chain(table).chain([summary]);
         parts.collect::<Vec<_>>().join("\n")
     })
@@ -241,7 +242,8 @@ fn check_filter(client: &Client, board: BoardId, filter: &BTreeMap<String, Optio
         if count_items([(name.clone(), None)].into())? == item_count {
             ensure!(
                 !name.trim_end().ends_with(['!', '<', '>', '~']),
-                "--where {:?} is not NAME=VALUE: only equality is supported, and no item has a field {name:?}",
+                "--where {:?} is not NAME=VALUE: only equality is supported, and no item has a field {name:?}. \
+                 `ridgesync find --board BOARD` takes comparisons",
                 format!("{name}={value}"),
             );
             print_warning(&format!("no item of this board has a field or a counter {name:?}"));
@@ -258,7 +260,7 @@ fn format_board(directory: &Directory, id: BoardId, content: &BoardContent) -> S
     let (tasks, supplies): (Vec<_>, Vec<_>) =
         content.items.iter().partition(|(_, item)| item.kind() == ItemKind::Task);
     let tables = [("TASK", tasks), ("SUPPLY", supplies)].into_iter().filter(|(_, items)| !items.is_empty());
-    let tables = tables.map(|(kind, items)| format_items(kind, &items));
+    let tables = tables.map(|(kind, items)| format_board_items(kind, &items));
     let tables: Vec<_> =
         format_pending_tasks(directory, &content.pending).into_iter().chain(tables).collect();
     let body = if tables.is_empty() { "No items.".to_owned() } else { tables.join("\n\n") };
@@ -270,36 +272,8 @@ fn list_source_boards(tasks: &BTreeMap<String, PendingTask>) -> impl Iterator<It
     tasks.values().flat_map(|task| task.waiting_for.iter().copied())
 }
 
-/// A table of `tasks` with their known fields, unless there are none.
-fn format_pending_tasks(directory: &Directory, tasks: &BTreeMap<String, PendingTask>) -> Option<String> {
-    let rows = tasks.iter().map(|(id, task)| {
-        let sources: Vec<_> = task.waiting_for.iter().map(|&board| directory.get_name(board)).collect();
-        let fields = task.fields.iter().map(|(name, value)| format!("{name}={}", format_value(value)));
-        let fields =
-            Vec::from_iter(task.counters.iter().map(|(name, count)| format!("{name}={count}")).chain(fields));
-        let missing = if task.missing_fields.is_empty() {
-            "its board".to_owned()
-        } else {
-            task.missing_fields.join(", ")
-        };
-        let source = if sources.is_empty() { "an archive".to_owned() } else { sources.join(", ") };
-        [id.clone(), missing, source, fields.join(", ")]
-    });
-    (!tasks.is_empty()).then(|| format_list(["PENDING TASK", "WAITS FOR", "FROM", "KNOWN FIELDS"], rows, ""))
-}
-
-/// One column per counter and field that any of `items` has, with `title` and `name` first among the fields.
-fn format_items(kind: &str, items: &[(&String, &Item)]) -> String {
-    let counters: BTreeSet<_> = items.iter().flat_map(|(_, item)| item.counters.keys()).collect();
-    let fields: BTreeSet<_> = items.iter().flat_map(|(_, item)| item.fields.keys()).collect();
-    let mut fields = Vec::from_iter(fields);
-    fields.sort_by_key(|name| !matches!(name.as_str(), "title" | "name"));
-    let header =
-        [kind.to_owned()].into_iter().chain(counters.iter().chain(&fields).map(|&name| name.clone()));
-    let rows = items.iter().map(|(id, item)| {
-        let counts = counters.iter().map(|&name| item.counters.get(name).map(i64::to_string));
-        let values = fields.iter().map(|&name| item.fields.get(name).map(format_value));
-        [(*id).clone()].into_iter().chain(counts.chain(values).map(Option::unwrap_or_default)).collect()
-    });
-    format_table([header.collect::<Vec<_>>()].into_iter().chain(rows))
+fn format_board_items(heading: &str, items: &[(&String, &Item)]) -> String {
+    let items: Vec<_> =
+        items.iter().map(|&(id, item)| ([id.clone()], &item.fields, &item.counters)).collect();
+    format_items([heading], &items)
 }

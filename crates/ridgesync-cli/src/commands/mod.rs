@@ -5,6 +5,7 @@ pub mod compact;
 pub mod conflicts;
 pub mod contacts;
 pub mod enrollment;
+pub mod find;
 pub mod history;
 pub mod item;
 pub mod links;

@@ -3,11 +3,13 @@
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod call_faults;
 mod daily_work;
+mod find;
 mod fleet_run;
 mod headquarters;
 mod history;
 mod import;
 mod node;
+mod query_faults;
 mod round_trip;
 mod support;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
