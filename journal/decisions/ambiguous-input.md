@@ -24,6 +24,9 @@ A row is an ambiguous total if it has a label and a number, or a whole number as
 (`Crew 7 Total` below `Crew 7`). The row count that 0.5.0 required is no longer needed for that, and it was the cause: one missed subtotal shifted the
 counts of all later ones. An export escapes such labels, so that it never needs an option.
 
+A row of hashtags below the header was at first always ignored, which dropped the item `#A12,#ops`. Refusing every such row would need an option for each tagged file. So the item cell decides:
+the row is certain if that is empty, repeats the column's name, or is a standard tag with an attribute. Any other needs `--tags`.
+
 ## Long integers
 
 0.5.0 accepted 89014103211118510000, because JavaScript prints a double that way. It is also a SIM card's number, whose stored value ended in 80.

@@ -42,9 +42,14 @@ translation only after `translation_retry_s`. The items then changed during the 
 that the pattern did not test the cause, and that the campaign's later checks would not run.
 The retry should follow free space, not the clock.
 
+## A simulated backlog that broke Atomic
+
+`fleet campaign --backlogs --first-seed 7009 --seeds 1` fails on `dacba6ca`, and passes there with only the change of `fac62e8a` to the stamp bounds. A trace of the failing run shows why. A tablet took an archive's bounds as
+covering 15 entries of a tablet whose clock was a year ahead. One of that tablet's writes of the field had the second 1831545222, but the bound was 1831545169, so the later writes lost to it.
+The checker reports such a value as Atomic. No transaction was shown in part.
+
 ## Failures that were not traced
 
-- `fleet campaign --backlogs --first-seed 7009 --seeds 1` broke Atomic on a commit near `dacba6ca`. It passes since, but the campaigns' draws have changed too.
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.
 - The combined model's seeds 1646, 1808, 1842, 3199, 3493, 3539 and 7723 failed on earlier commits, and were not run again.
 - In one of ten upgrade audits, a tablet that probably still ran 0.5.0 exited with status -1.

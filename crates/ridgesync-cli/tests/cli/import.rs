@@ -271,6 +271,19 @@ fn a_row_of_tags_is_ignored_only_below_the_header() {
 }
 
 #[test]
+fn a_row_of_tags_that_can_be_an_item_needs_an_option() {
+    for (content, line, kept_ids) in [
+        ("item,channel\n#A12,#ops\nb,x\n", 2, "D/#A12 D/b"),
+        ("item,channel\n#A12+b,\nb,x\n", 2, "D/#A12+b D/b"),
+        ("item,channel\nb,x\nitem,channel\n#event,#ops+night\n", 4, "D/#event D/b"),
+    ] {
+        assert_refused(content, &[&format!("line {line}:"), "--tags skip", "--tags keep"]);
+        assert_eq!(import_ids(content, &["--tags", "keep"]).0, kept_ids);
+        assert_eq!(import_ids(content, &["--tags", "skip"]).0, "D/b");
+    }
+}
+
+#[test]
 fn a_preamble_is_ignored_with_a_warning() {
     let cases = [
         ("Sorted by,Item\nItem,Title\na,x\n", "D/a"),

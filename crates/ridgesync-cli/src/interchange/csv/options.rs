@@ -4,6 +4,7 @@ use std::num::NonZeroUsize;
 
 use super::date::DateOrder;
 use super::number::DecimalMark;
+use super::tags::TagsAction;
 use super::totals::TotalsAction;
 
 /// How to read a CSV file.
@@ -25,6 +26,9 @@ pub struct CsvOptions {
     /// What to do with rows that look like totals, for a file in which they can also be items
     #[arg(long, value_name = "ACTION")]
     pub(super) totals: Option<TotalsAction>,
+    /// What to do with a row of hashtags below the header, for a file in which it can also be an item
+    #[arg(long, value_name = "ACTION")]
+    pub(super) tags: Option<TagsAction>,
     /// The decimal mark, for a file whose numbers do not show it
     #[arg(long, value_name = "MARK")]
     pub(super) decimal_mark: Option<DecimalMark>,

@@ -73,7 +73,7 @@ fn read_table(
             follows_header = true;
             continue;
         }
-        if std::mem::take(&mut follows_header) && is_tag_row(&record, &table.columns) {
+        if std::mem::take(&mut follows_header) && is_tag_row(&record, &table, options.tags)? {
             let message =
                 "a row of column tags is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
