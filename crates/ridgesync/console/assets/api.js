@@ -94,7 +94,7 @@ export async function requestJson(method, path, body, signal = AbortSignal.timeo
     if (response.ok) return result;
     failure = new ApiError(result.error.code, result.error.message);
   } catch {
-    failure = new ApiError("unreachable", "The node on this device does not respond.");
+    failure = createUnreachableError();
   }
   throw failure;
 }
@@ -174,6 +174,45 @@ export async function followChanges(onChange) {
       // The periodic refresh reports that the node is unreachable.
     }
   }
+}
+
+/**
+ * Calls `onEvent` with each event of the live `query`, until `signal` aborts. After a failure it calls `onError` and
+ * connects again, and the next event is a whole result.
+ * @template Event
+ * @param {object} query @param {AbortSignal} signal @param {(event: Event) => void} onEvent @param {(error: ApiError) => void} onError
+ */
+export async function followQuery(query, signal, onEvent, onError) {
+  for (; !signal.aborted; await sleep(RETRY_DELAY_MS)) {
+    let failure = createUnreachableError();
+    try {
+      const response = await sendRequest("POST", "v1/query", { ...query, follow: true }, signal);
+      for await (const data of response.ok ? readEventData(response) : [await response.text()]) {
+        const message = parseJson(data);
+        if (message.error) failure = new ApiError(message.error.code, message.error.message);
+        else if (!signal.aborted) onEvent(message);
+      }
+    } catch {
+      // `failure` says that the node is unreachable.
+    }
+    if (!signal.aborted) onError(failure);
+  }
+}
+
+/** Yields the `data` line of each server-sent event. @param {Response} response */
+async function* readEventData(response) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let partialLine = "";
+  for (let chunk = await reader?.read(); chunk && !chunk.done; chunk = await reader?.read()) {
+    const lines = chunk.value.split("\n");
+    lines[0] = partialLine + lines[0];
+    partialLine = lines.pop() ?? "";
+    for (const line of lines) if (line.startsWith("data: ")) yield line.slice("data: ".length);
+  }
+}
+
+function createUnreachableError() {
+  return new ApiError("unreachable", "The node on this device does not respond.");
 }
 
 /** @param {string} method @param {string} path @param {object | undefined} body @param {AbortSignal} signal */

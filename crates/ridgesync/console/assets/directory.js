@@ -34,13 +34,17 @@ export function findBoard(id) {
   return replicaSet.get(id);
 }
 
+/** Returns those of the boards `ids` that the node knows of, by id. @param {(string | null | undefined)[]} ids */
+export async function loadBoards(ids) {
+  const remainingIds = [...new Set(ids)];
+  const requests = [];
+  while (remainingIds.length > 0) requests.push(listBoards({ ids: remainingIds.splice(0, MAX_QUERY_ID_COUNT).join() }));
+  return indexBoards((await Promise.all(requests)).flat());
+}
+
 /** Returns a function that names each of `ids` for use in a sentence. @param {(string | null | undefined)[]} ids */
 export async function loadBoardNames(ids) {
-  const missingIds = [...new Set(ids)].filter((id) => id && !replicaSet.has(id));
-  const requests = [];
-  while (missingIds.length > 0)
-    requests.push(listBoards({ ids: missingIds.splice(0, MAX_QUERY_ID_COUNT).join() }).catch(() => []));
-  const others = indexBoards((await Promise.all(requests)).flat());
+  const others = await loadBoards(ids.filter((id) => id && !replicaSet.has(id))).catch(() => indexBoards([]));
   return (/** @type {string} */ id) => isolateText((replicaSet.get(id) ?? others.get(id))?.name ?? `board ${id}`);
 }
 

@@ -20,6 +20,7 @@ import { openCountForm, openMoveForm } from "./supply-forms.js";
 
 /** @import {Board, Item, ItemKind, PendingTask} from "./api.js" */
 /** @typedef {{search: string, filter?: string, sort?: string, descending?: boolean}} ItemQuery */
+/** @typedef {Pick<Board, "id" | "closed">} RowBoard */
 
 const PAGE_SIZE = 25;
 /** A row shows this many fields, the shortest first, so that a long note cannot displace the status. */
@@ -72,8 +73,8 @@ export class ItemList {
   }
 }
 
-/** @param {Board} board @param {Item} item @param {HTMLElement[]} notes */
-function createItemRow(board, item, ...notes) {
+/** @param {RowBoard} board @param {Item} item @param {HTMLElement[]} notes */
+export function createItemRow(board, item, ...notes) {
   const counters = Object.entries(item.counters);
   const counts = counters.map(([name, value]) =>
     createParagraph(
@@ -86,8 +87,8 @@ function createItemRow(board, item, ...notes) {
   return setKey(`${board.id}/${encodeJson(item)}`, row);
 }
 
-/** @param {Board} board @param {string} id @param {PendingTask} task @param {(board: string) => string} getBoardName */
-function createPendingRow(board, id, task, getBoardName) {
+/** @param {RowBoard} board @param {string} id @param {PendingTask} task @param {(board: string) => string} getBoardName */
+export function createPendingRow(board, id, task, getBoardName) {
   const [names, sources] = [task.missing_fields.map(isolateText), task.waiting_for.map(getBoardName)];
   const origin = sources.length ? `on ${sources.join(", ")}` : "before a delete that lost";
   const note = names.length
@@ -110,7 +111,7 @@ function createFieldList(item) {
   return createElement("div", { className: "field-list" }, ...texts.map((text) => createParagraph(text)));
 }
 
-/** @param {Board} board @param {Item} item */
+/** @param {RowBoard} board @param {Item} item */
 function createActions({ id, closed }, item) {
   if (closed) return createButton("History", () => openItemHistory(id, item));
   const actions = Object.keys(item.counters).length

@@ -5,6 +5,7 @@ import { BoardView } from "./board-view.js";
 import { ConflictView } from "./conflict-view.js";
 import { formatError, getElement, getInput } from "./dom.js";
 import { FleetView } from "./fleet-view.js";
+import { QueryView } from "./query-view.js";
 import { loadStatus } from "./status.js";
 import { renderHeader, renderStatus, renderUnknownStatus } from "./status-view.js";
 import { openSyncForm, renderSyncAge } from "./sync.js";
@@ -18,21 +19,25 @@ const requestBoardRefresh = createRefresher(1, () => boardView.refresh());
 const requestStatusRefresh = createRefresher(5, refreshStatus);
 const requestConflictRefresh = createRefresher(5, () => conflictView.refresh());
 const requestFleetRefresh = createRefresher(2, () => fleetView.refresh());
+const requestQueryRefresh = createRefresher(1, () => queryView.refresh());
 const boardView = new BoardView(() => requestBoardRefresh(true));
 const fleetView = new FleetView(() => requestFleetRefresh(true));
-const conflictView = new ConflictView(
-  () => requestConflictRefresh(true),
-  (board, item) => {
-    boardView.selectBoard(board, item);
-    showView("boards");
-  },
-);
+const conflictView = new ConflictView(() => requestConflictRefresh(true), showBoard);
+const queryView = new QueryView(requestQueryRefresh, showBoard);
+
+/** @param {string} board @param {string} [search] */
+function showBoard(board, search) {
+  boardView.selectBoard(board, search);
+  showView("boards");
+}
 
 /** @param {boolean} isAwaited Whether the user has just asked for what the visible view shows. */
 function requestRefresh(isAwaited = false) {
   const isShown = (/** @type {string} */ view) => !getElement(`${view}-view`).hidden;
-  // The fleet view does not need an archive's 20,000 boards.
+  queryView.setShown(isShown("query") && !document.hidden);
+  // These two views do not need an archive's 20,000 boards.
   if (isShown("fleet")) requestFleetRefresh(isAwaited);
+  else if (isShown("query")) requestQueryRefresh(isAwaited);
   else requestBoardRefresh(isAwaited && isShown("boards"));
   requestStatusRefresh(isAwaited && isShown("status"));
   if (isShown("conflicts")) requestConflictRefresh(isAwaited);

@@ -32,6 +32,7 @@ pub(super) fn build_router() -> Router {
         "links.js",
         "main.js",
         "notices.js",
+        "query-view.js",
         "status-view.js",
         "status.js",
         "style.css",
