@@ -2,6 +2,7 @@
 //!
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 
+mod live_query;
 mod node;
 mod query;
 mod records;
@@ -9,6 +10,7 @@ mod types;
 
 use std::path::Path;
 
+pub use live_query::*;
 pub use node::{Node, Subscription};
 pub use query::*;
 pub use records::*;

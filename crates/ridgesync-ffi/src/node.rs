@@ -19,8 +19,8 @@ use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, 
 /// A running device. It shuts down when it and all its subscriptions are released.
 #[derive(uniffi::Object)]
 pub struct Node {
-    node: ridgesync::Node,
-    runtime: Runtime,
+    pub(crate) node: ridgesync::Node,
+    pub(crate) runtime: Runtime,
     sync_cancellation: Notify,
 }
 

@@ -1,9 +1,11 @@
 // Drives two nodes on loopback through the generated Kotlin bindings.
 
 import ridgesync.BoardStatus
+import ridgesync.Condition
 import ridgesync.Node
 import ridgesync.NodeOptions
 import ridgesync.Operation
+import ridgesync.Query
 import ridgesync.RidgesyncException
 import ridgesync.Value
 import ridgesync.enrollDevice
@@ -53,11 +55,24 @@ private fun checkMoveAndDraw(
     assertEquals("invalid_request", assertFailsWith<RidgesyncException.Failed> { crew.read(listOf("not a board id")) }.code)
 }
 
+private fun checkLiveQuery(node: Node) {
+    val (north, south) = listOf("North", "South").map(node::createBoard)
+    node.commit(listOf(Operation.Create(north, "scout", mapOf("crew" to Value.Int(12)), emptyMap())))
+    val query = Query(listOf(Condition.Eq("crew", Value.Int(12)), Condition.In("status", listOf(null, Value.Text("open")))))
+    node.followQuery(query).updates.use { updates ->
+        val row = node.findRows(query).rows.single()
+        node.commit(listOf(Operation.Move(north, "scout", south)))
+        val changed = assertNotNull(updates.waitForUpdate(CHANGE_TIMEOUT_MS)).changed.single()
+        assertEquals(row to row.copy(board = south), changed.previous to changed.row)
+    }
+}
+
 fun main() {
     val directory = createTempDirectory("ridgesync").toFile()
     try {
         initFleet("$directory/fleet")
         startNode(directory.path, "dispatcher").use { dispatcher ->
+            checkLiveQuery(dispatcher)
             startNode(directory.path, "crew").use { crew -> checkMoveAndDraw(dispatcher, crew) }
         }
     } finally {

@@ -70,6 +70,40 @@ class BindingsTest(unittest.TestCase):
         expected = {"line": ridgesync.PendingTask(fields={}, missing_fields=["status"], waiting_for=[done])}
         self.assertEqual(self.crew.read().pending, {self.tasks: expected})
         self.assertEqual(self.crew.find_items(self.tasks, ridgesync.ItemQuery()).pending, expected)
+        query = ridgesync.Query(conditions=[ridgesync.Condition.EQ("status", Value.TEXT("started"))])
+        self.assertEqual({row.item: row.task for row in self.crew.find_rows(query).pending}, expected)
+
+    def test_a_live_query_follows_a_task_across_boards(self) -> None:
+        done = self.dispatcher.create_board("Done")
+        fields = {"crew": Value.INT(12), "title": Value.TEXT("Cut line")}
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "line", fields, {})])
+        self.crew.change_replica_set(join=[self.tasks, self.supplies, done])
+        query = ridgesync.Query(conditions=[ridgesync.Condition.IN("crew", [Value.INT(7), Value.INT(12)])])
+        followed = self.crew.follow_query(query)
+        self.assertEqual(followed.result.rows, [])
+        self.assertEqual(followed.result.joining_boards, sorted([self.tasks, self.supplies, done]))
+        self.assertIsNone(followed.updates.wait_for_update(0))
+
+        self.sync_nodes()
+        update = followed.updates.wait_for_update(CHANGE_TIMEOUT_MS)
+        assert update is not None
+        (row,) = update.added
+        self.assertEqual((row.board, row.item, row.fields, update.joining_boards), (self.tasks, "line", fields, []))
+
+        self.crew.commit([Operation.MOVE(self.tasks, "line", self.supplies)])
+        self.crew.commit([Operation.MOVE(self.supplies, "line", done)])
+        update, result = followed.updates.wait_for_update(CHANGE_TIMEOUT_MS), self.crew.find_rows(query)
+        assert update is not None
+        self.assertEqual(update.changed, [ridgesync.ChangedRow(previous=row, row=result.rows[0])])
+        self.assertEqual((result.rows[0].key, result.rows[0].board, result.cursor), (row.key, done, update.cursor))
+
+        low_stock = ridgesync.Query(conditions=[ridgesync.Condition.LE("count", Value.INT(10))])
+        (hose,) = json.loads(self.crew.find_rows_json(low_stock))["rows"]
+        self.assertEqual((hose["board"], hose["item"], hose["counters"]), (self.supplies, "hose", {"count": 10}))
+        not_finite = ridgesync.Query(conditions=[ridgesync.Condition.GT("count", Value.FLOAT(float("nan")))])
+        self.assert_error("invalid_request", lambda: self.crew.follow_query(not_finite))
+        self.crew.shutdown()
+        self.assert_error("shutting_down", lambda: followed.updates.wait_for_update(CHANGE_TIMEOUT_MS))
 
     def test_an_archive_in_a_relative_directory_survives_chdir_and_has_current_boards(self) -> None:
         with contextlib.chdir(self.directory):
