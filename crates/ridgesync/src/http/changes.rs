@@ -1,30 +1,22 @@
 //! The change stream, as server-sent events.
 
-use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
-use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
 use axum::response::IntoResponse;
-use futures_util::{StreamExt, stream};
+use futures_util::stream;
 use ridgesync_core::{Change, Cursor, DotSet};
 use tokio_util::sync::CancellationToken;
 
 use super::cut_json::write_cut;
 use super::error::{ApiError, ApiResult};
+use super::events::{EventChunks, build_event_response, finish_event};
 use super::extract::QueryString;
 use super::item_json::{write_json, write_key};
 use super::state::ApiState;
 use super::types::{ChangeEvent, ChangesQuery};
 use crate::{Error, Subscription};
-
-/// An idle stream gets a comment after this long.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
-
-/// The chunks of one event. They are written as the socket takes them, so a stalled client holds one.
-type EventChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// Streams one event per atomic step of the visible state.
 ///
@@ -48,26 +40,10 @@ pub(super) async fn stream_changes(
         is_following: query.follow.unwrap_or(true),
         stop: state.stop,
     };
-    let events = stream::unfold(Some(source), async |source| {
-        let mut source = source?;
-        Some(match tokio::time::timeout(KEEP_ALIVE_INTERVAL, source.receive_change()).await {
-            Ok(Ok(change)) => (source.build_event(change?.as_ref()), Some(source)),
-            Ok(Err(error)) => {
-                let mut event = b"event: error\ndata: ".to_vec();
-                write_json(&mut event, &error.into_body());
-                (finish_event(event), None)
-            }
-            Err(_) => (finish_event(b":".into()), Some(source)),
-        })
-    });
-    let chunks = events.flat_map(stream::iter);
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-    Ok((headers, Body::from_stream(chunks.map(Ok::<_, Infallible>))))
-}
-
-fn finish_event(mut event: Vec<u8>) -> EventChunks {
-    event.extend_from_slice(b"\n\n");
-    Box::new(std::iter::once(event))
+    Ok(build_event_response(stream::unfold(source, async |mut source| {
+        let event = source.receive_change().await.transpose()?.map(|change| source.build_event(&change));
+        Some((event, source))
+    })))
 }
 
 struct EventSource {
