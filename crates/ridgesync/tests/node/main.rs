@@ -7,6 +7,7 @@ mod damage;
 mod identity;
 mod lifecycle;
 mod links;
+mod live_queries;
 #[cfg(target_os = "linux")]
 mod namespaces;
 #[cfg(target_os = "linux")]

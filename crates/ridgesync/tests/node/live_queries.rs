@@ -1,0 +1,169 @@
+//! Live queries through the embedding API: merged steps, limits and cancellation.
+
+use std::collections::BTreeMap;
+
+use futures_util::FutureExt;
+use rand::prelude::*;
+use ridgesync::core::BoardId;
+use ridgesync::core::items::Operation;
+use ridgesync::query::{
+    Condition, LiveQuery, MAX_LIVE_QUERY_COUNT, Operator, Query, QueryResult, Row, RowKey, find_rows,
+};
+use ridgesync::{Error, Node};
+
+use crate::support::{Fleet, commit_increments, create_board};
+
+/// A client's copy of the result of `query`.
+struct Replay {
+    query: Query,
+    live_query: LiveQuery,
+    rows: BTreeMap<RowKey, Row>,
+    total_count: usize,
+}
+
+impl Replay {
+    async fn start(node: &Node, query: Query) -> Self {
+        let (result, live_query) = node.follow_query(query.clone()).await.unwrap();
+        assert_eq!(result, find_rows(&node.view(), &query).unwrap());
+        Self { query, live_query, rows: index_rows(&result), total_count: result.total_count }
+    }
+
+    /// Asserts that at most one update leads to the result in the latest view.
+    async fn catch_up(&mut self, node: &Node) {
+        let result = find_rows(&node.view(), &self.query).unwrap();
+        let expected = (index_rows(&result), result.total_count);
+        if expected == (self.rows.clone(), self.total_count) {
+            return;
+        }
+        // Each call is cancelled unless it completes at once.
+        let update = loop {
+            match self.live_query.next_update().now_or_never() {
+                Some(update) => break update.unwrap(),
+                None => tokio::time::sleep(std::time::Duration::from_millis(1)).await,
+            }
+        };
+        for row in update.removed {
+            assert_eq!(self.rows.remove(&row.key()), Some(row));
+        }
+        for changed in update.changed {
+            assert_ne!(changed.previous, changed.row);
+            assert_eq!(self.rows.insert(changed.row.key(), changed.row), Some(changed.previous));
+        }
+        for row in update.added {
+            assert_eq!(self.rows.insert(row.key(), row), None);
+        }
+        self.total_count = update.total_count;
+        assert_eq!(update.cursor, result.cursor);
+        assert!(expected == (self.rows.clone(), self.total_count), "{:?}", self.query);
+    }
+}
+
+fn index_rows(result: &QueryResult) -> BTreeMap<RowKey, Row> {
+    result.rows.iter().map(|row| (row.key(), row.clone())).collect()
+}
+
+fn build_create(board: BoardId, item: String, priority: i64) -> Operation {
+    Operation::Create {
+        board,
+        item,
+        fields: [("priority".into(), priority.into())].into(),
+        counters: [].into(),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_update_covers_any_number_of_random_transactions() {
+    let fleet = Fleet::new();
+    let (node, mut random) = (fleet.start("tablet").await, StdRng::seed_from_u64(1));
+    let boards = [create_board(&node).await, create_board(&node).await, create_board(&node).await];
+    let creates =
+        (0..4000).map(|index| build_create(boards[index % 3], format!("task-{index}"), index as i64 % 100));
+    node.commit(creates.collect(), None).await.unwrap();
+    let by_priority = Query { sort: Some("priority".into()), ..Query::default() };
+    let mut replays = Vec::new();
+    for query in [
+        Query::default(),
+        Query { limit: Some(30), ..Query::default() },
+        Query { limit: Some(1), ..by_priority.clone() },
+        Query { limit: Some(50), descending: true, boards: Some(boards[..2].into()), ..by_priority.clone() },
+        Query {
+            limit: Some(60),
+            conditions: vec![Condition::any_of("priority", [3, 4])],
+            ..by_priority.clone()
+        },
+        Query { conditions: vec![Condition::new("priority", Operator::Lt, 50)], ..Query::default() },
+    ] {
+        replays.push(Replay::start(&node, query).await);
+    }
+
+    for round in 0..60 {
+        // Changing the first 1,500 rows exhausts the spare rows of a query with a limit.
+        let (mut rows, row_count) =
+            (find_rows(&node.view(), &by_priority).unwrap().rows, [1, 5, 1500][round % 3]);
+        rows.retain(|row| row.item_id() != "supply");
+        if round % 2 == 0 {
+            rows.shuffle(&mut random);
+        }
+        let build_operations = |(index, row): (usize, &Row)| {
+            let (board, item) = (row.board(), row.item_id().to_owned());
+            let (to, priority) = (boards[random.random_range(0..3)], random.random_range(0..100));
+            match random.random_range(0..4) {
+                0 => vec![Operation::Move { board, item, to }],
+                1 => vec![
+                    Operation::Delete { board, item },
+                    build_create(to, format!("{index}-{round}"), priority),
+                ],
+                _ => vec![Operation::Set {
+                    board,
+                    item,
+                    fields: [("priority".into(), Some(priority.into()))].into(),
+                }],
+            }
+        };
+        let operations = rows.iter().take(row_count).enumerate().flat_map(build_operations).collect();
+        node.commit(operations, None).await.unwrap();
+        for replay in replays.iter_mut().filter(|_| random.random_bool(0.6) || round == 59) {
+            replay.catch_up(&node).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_returns_unchanged_causes_no_update() {
+    let fleet = Fleet::new();
+    let node = fleet.start("tablet").await;
+    let (first, second) = (create_board(&node).await, create_board(&node).await);
+    node.commit(vec![build_create(first, "line".into(), 1)], None).await.unwrap();
+    let mut replay = Replay::start(&node, Query::default()).await;
+    for (board, to) in [(first, second), (second, first)] {
+        node.commit(vec![Operation::Move { board, item: "line".into(), to }], None).await.unwrap();
+    }
+    assert!(replay.live_query.next_update().now_or_never().is_none());
+    commit_increments(&node, first, 100, 10).await;
+    replay.catch_up(&node).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_number_of_live_queries_is_bounded_and_shutdown_ends_them() {
+    let fleet = Fleet::new();
+    let node = fleet.start("tablet").await;
+    let (board, mut replays) = (create_board(&node).await, Vec::new());
+    for _ in 0..MAX_LIVE_QUERY_COUNT {
+        replays.push(Replay::start(&node, Query::default()).await);
+    }
+    let error = node.follow_query(Query::default()).await.err().unwrap();
+    assert_eq!(
+        (error.code(), &*error.to_string()),
+        ("limit_exceeded", "live query count 4097 exceeds the limit 4096")
+    );
+    replays.pop();
+    replays.push(Replay::start(&node, Query::default()).await);
+    commit_increments(&node, board, 1, 10).await;
+    for replay in &mut replays {
+        replay.catch_up(&node).await;
+    }
+
+    node.shutdown().await.unwrap();
+    assert!(matches!(replays[0].live_query.next_update().await, Err(Error::ShutDown)));
+    assert!(matches!(node.follow_query(Query::default()).await, Err(Error::ShutDown)));
+}
