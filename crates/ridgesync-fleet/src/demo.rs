@@ -1,5 +1,7 @@
 //! `ridgesync demo`: a fixed scenario on five node processes, with a check of each promise.
 
+mod live_query;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -31,6 +33,7 @@ pub fn run_demo() -> Result<()> {
     demo.relay_move(dot)?;
     demo.catch_up_by_satellite()?;
     demo.join_boards()?;
+    demo.follow_query()?;
     println!("\nAll five promises held. Stopping the devices and removing their data.");
     Ok(())
 }

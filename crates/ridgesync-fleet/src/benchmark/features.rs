@@ -1,5 +1,7 @@
 //! The features other than a catch-up, on a tablet and on the archive, through the library, HTTP and the CLI.
 
+mod queries;
+
 use std::fs;
 use std::hint::black_box;
 use std::path::Path;
@@ -100,6 +102,7 @@ fn time_library(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
             Ok(runtime.block_on(node.commit(fixture.edits[..count].to_vec(), None))?)
         })?;
     }
+    queries::time_library(fixture, timings)?;
     if let Some(address) = &fixture.archive_address {
         let change_set = |join: &[BoardId], leave: &[BoardId]| {
             anyhow::Ok(runtime.block_on(node.change_replica_set(join.to_vec(), leave.to_vec()))?)
@@ -129,6 +132,7 @@ fn time_http(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
     for (label, count) in COMMITS {
         timings.run_repeatedly(label, || Ok(client.commit(&fixture.edits[..count], None)?))?;
     }
+    queries::time_http(fixture, timings, &client)?;
     if let Some(address) = &fixture.archive_address {
         let change_set =
             |join: &[BoardId], leave: &[BoardId]| anyhow::Ok(client.change_replica_set(join, leave)?);
@@ -167,6 +171,7 @@ fn time_cli(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
         fs::write(directory.path().join("edits.json"), serde_json::to_vec(&fixture.edits[..count])?)?;
         timings.run_repeatedly(label, || run_command(&["commit", "edits.json"]))?;
     }
+    queries::time_cli(fixture, timings, run_command)?;
     let empty = fixture.testbed.start_empty_device(directory.path(), fixture.archive_address.is_none())?;
     timings
         .run_once(IMPORT, || run_on_node(&empty.process.command().data_directory, &["import", "all.csv"]))?;
