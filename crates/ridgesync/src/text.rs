@@ -1,10 +1,13 @@
 //! Compares and searches users' text. The API, the command line and the import all use [`fold_text`].
 
 use std::borrow::Cow;
+use std::sync::OnceLock;
 
 use icu_casemap::CaseMapper;
 use icu_normalizer::{ComposingNormalizerBorrowed, DecomposingNormalizerBorrowed};
-use icu_properties::props::{Dash, DefaultIgnorableCodePoint, Diacritic, GeneralCategory};
+use icu_properties::props::{
+    Dash, DefaultIgnorableCodePoint, Diacritic, GeneralCategory, GeneralCategoryGroup,
+};
 use icu_properties::{CodePointMapData, CodePointSetData};
 
 /// Whether [`fold_text`] distinguishes `ñ` from `n`.
@@ -75,14 +78,63 @@ impl Search {
 
 fn append_folded_text(key: &mut String, text: &str, accents: Accents) {
     let start = key.len();
-    let text = if text.is_ascii() { Cow::Borrowed(text) } else { fold_unicode(text, accents).into() };
-    for word in text.split_whitespace() {
-        if key.len() > start {
-            key.push(' ');
+    let fold = || fold_characters(text, accents).unwrap_or_else(|| fold_unicode(text, accents));
+    let text = if text.is_ascii() { Cow::Borrowed(text) } else { fold().into() };
+    if has_single_spaces(&text) {
+        key.push_str(&text);
+    } else {
+        for word in text.split_whitespace() {
+            if key.len() > start {
+                key.push(' ');
+            }
+            key.push_str(word);
         }
-        key.push_str(word);
     }
     key[start..].make_ascii_lowercase();
+}
+
+/// Whether `text` is certain to have no other white space than single spaces between words.
+fn has_single_spaces(text: &str) -> bool {
+    // These tests have no early exit, so they vectorize. Other white space starts with one of the listed bytes.
+    let bytes = text.as_bytes();
+    let is_other = |byte: u8| (byte < b' ') | (byte == 0xc2) | (0xe1..=0xe3).contains(&byte);
+    let pairs = bytes.iter().zip(bytes.iter().skip(1));
+    !(bytes.iter().fold(false, |found, &byte| found | is_other(byte))
+        | pairs.fold(false, |found, (&first, &second)| found | ((first == b' ') & (second == b' ')))
+        | text.starts_with(' ')
+        | text.ends_with(' '))
+}
+
+/// The result of [`fold_unicode`] in a fraction of its time, unless a character of `text` depends on its predecessor.
+fn fold_characters(text: &str, accents: Accents) -> Option<String> {
+    let mut folded = String::with_capacity(text.len());
+    for character in text.chars() {
+        match character.is_ascii() {
+            true => folded.push(character.to_ascii_lowercase()),
+            false => folded.push_str(&get_folded_character(character)?[accents as usize]),
+        }
+    }
+    Some(folded)
+}
+
+/// The results of [`fold_unicode`] for one character, by [`Accents`].
+type FoldedCharacter = [Box<str>; 2];
+
+/// `None` for a character that can combine with its predecessor, and for one outside the Basic Multilingual Plane.
+fn get_folded_character(character: char) -> Option<&'static FoldedCharacter> {
+    static PAGES: [OnceLock<Vec<Option<FoldedCharacter>>>; 256] = [const { OnceLock::new() }; 256];
+    let fold_character = |code: u32| {
+        let text = char::from_u32(code)?.to_string();
+        let first = DecomposingNormalizerBorrowed::new_nfkd().normalize(&text).chars().next()?;
+        let is_mark =
+            GeneralCategoryGroup::Mark.contains(CodePointMapData::<GeneralCategory>::new().get(first));
+        let continues_hangul_syllable = ('\u{1160}'..='\u{11ff}').contains(&first);
+        (!is_mark && !continues_hangul_syllable)
+            .then(|| [Accents::Keep, Accents::Ignore].map(|accents| fold_unicode(&text, accents).into()))
+    };
+    let (page, offset) = (u32::from(character) / 256, u32::from(character) % 256);
+    let fold_page = || (page * 256..(page + 1) * 256).map(fold_character).collect();
+    PAGES.get(page as usize)?.get_or_init(fold_page)[offset as usize].as_ref()
 }
 
 fn fold_unicode(text: &str, accents: Accents) -> String {
@@ -134,6 +186,27 @@ mod tests {
             }
         }
         assert_ne!(fold_name("Peña"), fold_name("Pena"));
+    }
+
+    #[test]
+    fn cached_characters_fold_like_whole_texts() {
+        for character in ('\0'..='\u{ffff}').filter(|&character| get_folded_character(character).is_some()) {
+            // Each neighbor can compose with a character after it.
+            let text: String =
+                ['İ', 'ᄀ', '가', 'カ', 'ệ'].iter().flat_map(|&other| [other, character]).collect();
+            let text = text.replace(|other| get_folded_character(other).is_none(), "");
+            for accents in [Accents::Keep, Accents::Ignore] {
+                assert_eq!(
+                    fold_characters(&text, accents),
+                    Some(fold_unicode(&text, accents)),
+                    "{character:?}"
+                );
+            }
+        }
+        assert_eq!(fold_characters("Cañón Mũi 消防 Пожар", Accents::Ignore).unwrap(), "canon mui 消防 пожар");
+        for text in ["n\u{303}", "ᄀ\u{1161}", "ㄱㅏ", "ｶﾞ", "ে\u{9be}", "🔥"] {
+            assert_eq!(fold_characters(text, Accents::Keep), None, "{text:?}");
+        }
     }
 
     #[test]
