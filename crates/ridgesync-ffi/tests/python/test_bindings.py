@@ -88,18 +88,24 @@ class BindingsTest(unittest.TestCase):
         update = followed.updates.wait_for_update(CHANGE_TIMEOUT_MS)
         assert update is not None
         (row,) = update.added
-        self.assertEqual((row.board, row.item, row.fields, update.joining_boards), (self.tasks, "line", fields, []))
+        self.assertEqual(
+            (row.board, row.item, row.fields, update.joining_boards), (self.tasks, "line", fields, [])
+        )
 
         self.crew.commit([Operation.MOVE(self.tasks, "line", self.supplies)])
         self.crew.commit([Operation.MOVE(self.supplies, "line", done)])
         update, result = followed.updates.wait_for_update(CHANGE_TIMEOUT_MS), self.crew.find_rows(query)
         assert update is not None
         self.assertEqual(update.changed, [ridgesync.ChangedRow(previous=row, row=result.rows[0])])
-        self.assertEqual((result.rows[0].key, result.rows[0].board, result.cursor), (row.key, done, update.cursor))
+        self.assertEqual(
+            (result.rows[0].key, result.rows[0].board, result.cursor), (row.key, done, update.cursor)
+        )
 
         low_stock = ridgesync.Query(conditions=[ridgesync.Condition.LE("count", Value.INT(10))])
         (hose,) = json.loads(self.crew.find_rows_json(low_stock))["rows"]
-        self.assertEqual((hose["board"], hose["item"], hose["counters"]), (self.supplies, "hose", {"count": 10}))
+        self.assertEqual(
+            (hose["board"], hose["item"], hose["counters"]), (self.supplies, "hose", {"count": 10})
+        )
         not_finite = ridgesync.Query(conditions=[ridgesync.Condition.GT("count", Value.FLOAT(float("nan")))])
         self.assert_error("invalid_request", lambda: self.crew.follow_query(not_finite))
         self.crew.shutdown()

@@ -26,7 +26,8 @@ pub struct Condition {
     pub value: Operand,
 }
 
-/// `ne` selects exactly the items that `eq` does not. `lt`, `le`, `gt` and `ge` select only values of the operand's type.
+/// `ne` selects exactly the items that `eq` does not. `lt`, `le`, `gt` and `ge` select only values of the operand's type,
+/// in the order of `sort`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Operator {
@@ -120,6 +121,8 @@ pub(super) struct Predicate {
     /// The operands other than `None`, ascending by key.
     operands: Vec<(ValueKey, Value)>,
     has_absent_operand: bool,
+    /// The first operand's key in the order of `sort`.
+    bound: Option<ValueKey>,
 }
 
 impl Predicate {
@@ -128,7 +131,8 @@ impl Predicate {
             |value: &Value| Some((ValueKey::new(value.as_ref(), Accents::Keep)?, value.clone()));
         let mut operands: Vec<_> = values.iter().flatten().filter_map(build_operand).collect();
         operands.sort_by(|(left, _), (right, _)| left.compare(right));
-        Self { field: field.to_owned(), op, operands, has_absent_operand: values.contains(&None) }
+        let bound = operands.first().and_then(|(_, value)| ValueKey::for_order(value.as_ref()));
+        Self { field: field.to_owned(), op, operands, has_absent_operand: values.contains(&None), bound }
     }
 
     pub fn field(&self) -> &str {
@@ -137,34 +141,39 @@ impl Predicate {
 
     /// If a field and a counter have the name, one of them must satisfy the comparison, and for `ne` both.
     pub fn is_satisfied_by(&self, data: &SlotData<'_>) -> bool {
+        let is_in_range = |value| match self.op {
+            Operator::Eq | Operator::Ne | Operator::In => self.has_operand(value),
+            Operator::Lt => self.compare_with_bound(value).is_some_and(Ordering::is_lt),
+            Operator::Le => self.compare_with_bound(value).is_some_and(Ordering::is_le),
+            Operator::Gt => self.compare_with_bound(value).is_some_and(Ordering::is_gt),
+            Operator::Ge => self.compare_with_bound(value).is_some_and(Ordering::is_ge),
+        };
         let is_found = match (find_field(data, &self.field), find_count(data, &self.field)) {
             (None, None) => self.has_absent_operand,
-            (field, count) => field.into_iter().chain(count).any(|value| self.is_in_range(value)),
+            (field, count) => field.into_iter().chain(count).any(is_in_range),
         };
         is_found != (self.op == Operator::Ne)
     }
 
-    /// For `ne`, the range is that of `eq`.
-    fn is_in_range(&self, value: ValueRef<'_>) -> bool {
-        let Some(key) = ValueKey::new(value, Accents::Keep) else { return false };
-        let may_be_padded =
-            matches!(value, ValueRef::Float(bits) if f64::from_bits(bits).abs() >= MIN_INEXACT_INTEGER);
-        let compare = |(operand_key, operand): &(ValueKey, Value)| {
-            if may_be_padded && operand.is_padded_form_of(value) {
-                return Some(Ordering::Equal);
-            }
-            key.partial_cmp(operand_key).filter(|_| discriminant(&key) == discriminant(operand_key))
-        };
-        let is_expected = match self.op {
-            Operator::Eq | Operator::Ne | Operator::In => Ordering::is_eq,
-            Operator::Lt => Ordering::is_lt,
-            Operator::Le => Ordering::is_le,
-            Operator::Gt => Ordering::is_gt,
-            Operator::Ge => Ordering::is_ge,
-        };
-        if self.operands.len() > 1 && !may_be_padded {
-            return self.operands.binary_search_by(|(operand_key, _)| operand_key.compare(&key)).is_ok();
+    fn has_operand(&self, value: ValueRef<'_>) -> bool {
+        let find_key = |key| self.operands.binary_search_by(|(operand, _)| operand.compare(&key)).is_ok();
+        ValueKey::new(value, Accents::Keep).is_some_and(find_key) || self.has_padded_operand(value)
+    }
+
+    fn has_padded_operand(&self, value: ValueRef<'_>) -> bool {
+        matches!(value, ValueRef::Float(bits) if f64::from_bits(bits).abs() >= MIN_INEXACT_INTEGER)
+            && self.operands.iter().any(|(_, operand)| operand.is_padded_form_of(value))
+    }
+
+    /// Refines the order of `sort`, so that only equal values compare as equal. `None` if the types differ.
+    fn compare_with_bound(&self, value: ValueRef<'_>) -> Option<Ordering> {
+        if self.has_padded_operand(value) {
+            return Some(Ordering::Equal);
         }
-        self.operands.iter().filter_map(compare).any(is_expected)
+        let (key, bound) = (ValueKey::for_order(value)?, self.bound.as_ref()?);
+        match (discriminant(&key) == discriminant(bound)).then(|| key.compare(bound))? {
+            Ordering::Equal => Some(ValueKey::new(value, Accents::Keep)?.compare(&self.operands.first()?.0)),
+            order => Some(order),
+        }
     }
 }

@@ -122,9 +122,11 @@ impl Selection {
                 }
                 total_count += 1;
                 if self.sort.is_some() {
-                    sorted_rows.push(self.order_row(Row::new(board, slot)));
-                    if total_count > limit {
-                        sorted_rows.pop();
+                    let row = self.order_row(Row::new(board, slot));
+                    if total_count <= limit {
+                        sorted_rows.push(row);
+                    } else if let Some(mut last) = sorted_rows.peek_mut().filter(|last| row < **last) {
+                        *last = row;
                     }
                 } else if total_count <= limit {
                     rows.push(Row::new(board, slot));

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use ridgesync_core::items::{ItemKind, Slot, SlotData, ValueRef};
 
 use super::condition::Predicate;
-use super::values::{list_counts, list_fields};
+use super::values::{decode_text, list_counts, list_fields};
 use crate::text::Search;
 
 /// The hexadecimal digits of an id from `generateId` in the console.
@@ -74,7 +74,8 @@ impl Selector {
         let fields = list_fields(data)
             .filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
         let values = fields.map(|(_, value)| match value {
-            ValueRef::Text(text) => String::from_utf8_lossy(text),
+            ValueRef::Text(text) => decode_text(text).into(),
+            ValueRef::Int(integer) => integer.to_string().into(),
             other => serde_json::json!(other.to_value()).to_string().into(),
         });
         let counts = list_counts(data).map(|(_, count)| count.to_string().into());

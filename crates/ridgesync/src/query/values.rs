@@ -26,6 +26,11 @@ pub(super) fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'st
     counter.map(|counter| ValueRef::Int(counter.value()))
 }
 
+/// Text in a slot was validated when it entered the process.
+pub(super) fn decode_text(bytes: &[u8]) -> &str {
+    str::from_utf8(bytes).unwrap_or("\u{fffd}")
+}
+
 /// A value as it is compared: `2` equals `2.0`, and text is folded.
 #[derive(Clone, Debug, PartialEq, PartialOrd)]
 pub(super) enum ValueKey {
@@ -43,7 +48,15 @@ impl ValueKey {
             ValueRef::Int(value) => Self::Number(value as f64, value.into()),
             ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
             ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
-            ValueRef::Text(text) => Self::Text(fold_text(&String::from_utf8_lossy(text), accents)),
+            ValueRef::Text(text) => Self::Text(fold_text(decode_text(text), accents)),
+        })
+    }
+
+    /// The key by which `value` is ordered: accents do not count, and `crew 9` precedes `crew 13`.
+    pub fn for_order(value: ValueRef<'_>) -> Option<Self> {
+        Self::new(value, Accents::Ignore).map(|key| match key {
+            Self::Text(text) => Self::Text(build_natural_key(&text)),
+            key => key,
         })
     }
 
@@ -64,11 +77,7 @@ impl SortKey {
     pub fn new(slot: &Slot, name: &str, is_descending: bool) -> Self {
         let data = slot.parse_shown();
         let value = find_count(&data, name).or_else(|| find_field(&data, name));
-        let value = value.and_then(|value| ValueKey::new(value, Accents::Ignore)).map(|key| match key {
-            ValueKey::Text(text) => ValueKey::Text(build_natural_key(&text)),
-            key => key,
-        });
-        Self { value, is_descending }
+        Self { value: value.and_then(ValueKey::for_order), is_descending }
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {
@@ -83,7 +92,7 @@ impl SortKey {
 /// Puts its length before each run of digits in `text`, so that `crew 9` sorts before `crew 13`.
 fn build_natural_key(text: &str) -> String {
     let (mut key, mut rest) = (String::with_capacity(text.len() + 2), text);
-    while let Some(start) = rest.find(|character: char| character.is_ascii_digit()) {
+    while let Some(start) = rest.bytes().position(|byte| byte.is_ascii_digit()) {
         let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
         let digits = rest[start..end].trim_start_matches('0');
         key.push_str(&rest[..start]);
