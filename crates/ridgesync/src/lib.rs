@@ -23,7 +23,6 @@ mod schemas;
 mod session;
 mod status;
 mod storage;
-mod store;
 pub mod text;
 mod writer;
 
@@ -43,5 +42,4 @@ pub use status::{
     DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, TaskLocation,
     Totals, TransactionHolders, WaitingCounts,
 };
-pub use storage::{open_replica, open_replica_with};
-pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};
+pub use storage::{DiskReader, DiskStore, STORE_FORMAT_VERSION, open_replica, open_replica_with};

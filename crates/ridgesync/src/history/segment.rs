@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::posting::Posting;
 use crate::files::replace_file;
-use crate::store::{read_checksummed, write_checksummed};
+use crate::storage::{read_checksummed, write_checksummed};
 
 /// A segment with another version is removed, and its entries are indexed again.
 const FORMAT_VERSION: u32 = 2;

@@ -9,7 +9,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::certificate::{DeviceInfo, FleetTrust};
 use crate::files::open_private_file;
-use crate::store::read_intact_content;
+use crate::storage::read_intact_content;
 use crate::{Error, Result};
 
 /// The device's private key, its certificate and the authority's certificate.

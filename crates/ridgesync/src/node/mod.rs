@@ -35,7 +35,7 @@ use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
 use crate::query::QueryPermits;
 use crate::session::SessionHost;
-use crate::store::DirectoryLock;
+use crate::storage::DirectoryLock;
 use crate::writer::Writer;
 use crate::{
     CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, PeerFailure, Result, SessionStatus,

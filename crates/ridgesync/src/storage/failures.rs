@@ -7,7 +7,7 @@ use super::Storage;
 use super::loss_marker::LossMarker;
 use super::recovery::{rebuild_replica, remove_quarantine};
 use crate::Result;
-use crate::store::read_mirror_for_recovery;
+use crate::storage::store::read_mirror_for_recovery;
 
 /// The database is scanned for bad sectors at this many failed reads, and at each doubling.
 const MIN_SCAN_FAILURE_COUNT: u64 = 2;

@@ -14,7 +14,9 @@ use ridgesync_core::{BoardSet, Replica};
 use super::mirroring::MirrorContents;
 use crate::DiskStore;
 use crate::files::{open_private_file, sync_parent_directory};
-use crate::store::{STORE_DIRECTORY_NAME, is_space_error, read_checksummed, read_mirror, write_checksummed};
+use crate::storage::store::{
+    STORE_DIRECTORY_NAME, is_space_error, read_checksummed, read_mirror, write_checksummed,
+};
 
 const FILE_NAME: &str = "lost-entries";
 

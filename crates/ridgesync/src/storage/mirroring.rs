@@ -6,7 +6,7 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{Dot, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
 
 use crate::DiskStore;
-use crate::store::{MirrorRecord, decode_mirror, read_mirror};
+use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror};
 
 /// The mirror is trimmed when it has grown by this many bytes.
 const TRIM_LENGTH: u64 = 16 << 20;

@@ -6,6 +6,7 @@ mod failures;
 mod loss_marker;
 mod mirroring;
 mod recovery;
+mod store;
 mod unsaved_revocations;
 mod upkeep;
 
@@ -21,11 +22,13 @@ use self::loss_marker::LossMarker;
 use self::mirroring::{complete_mirror, confirm_mirror};
 use self::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
 pub use self::recovery::{open_replica, open_replica_with};
+use self::store::MirrorVerifier;
+pub(crate) use self::store::{DirectoryLock, read_checksummed, read_intact_content, write_checksummed};
+pub use self::store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};
 pub(crate) use self::unsaved_revocations::UnsavedRevocations;
+use crate::Result;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
-use crate::store::{DirectoryLock, MirrorVerifier};
-use crate::{DiskStore, Result};
 
 /// A replica on its data directory. It owns durability: a view is published only after the store has synced it, and a
 /// commit is confirmed only once a second file has it.

@@ -11,7 +11,7 @@ use ridgesync_core::varint::Reader;
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
 
 use crate::files::{open_private_file, sync_parent_directory};
-use crate::store::{read_checksummed, write_checksummed};
+use crate::storage::store::{read_checksummed, write_checksummed};
 use crate::{Error, Result};
 
 const FILE_NAME_PREFIX: &str = "revoked-";

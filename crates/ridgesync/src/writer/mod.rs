@@ -17,8 +17,7 @@ pub(crate) use self::request::WriteContext;
 use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
 use crate::changes::Publisher;
 use crate::clock::Clock;
-use crate::storage::{Storage, StorageCounts, UnsavedRevocations};
-use crate::store::DirectoryLock;
+use crate::storage::{DirectoryLock, Storage, StorageCounts, UnsavedRevocations};
 use crate::{Error, Result};
 
 /// Queues work for the writer thread. Dropping it stops the thread.

@@ -17,7 +17,7 @@ use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Replica, View};
 use self::records::{Update, decode_entries, decode_view, find_full_disk_offset, split_records};
 use crate::DiskStore;
 use crate::files::{is_file_at, open_private_file, replace_file_with};
-use crate::store::{convert_io_error, read_intact_content};
+use crate::storage::store::{convert_io_error, read_intact_content};
 
 pub(super) const FILE_NAME: &str = "board-mirror";
 

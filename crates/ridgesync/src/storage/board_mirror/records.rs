@@ -6,7 +6,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{DeviceId, DotSet, EntryRef, View};
 
-use crate::store::{convert_io_error, read_checksummed, write_checksummed};
+use crate::storage::store::{convert_io_error, read_checksummed, write_checksummed};
 
 /// The first record of each update without received data that is appended on a full disk.
 const FULL_DISK_MARKER: u8 = 0xff;

@@ -21,7 +21,9 @@ use super::board_mirror::{self, read_board_mirror};
 use super::mirroring::MirrorContents;
 use crate::clock::Clock;
 use crate::files::remove_temporary_file;
-use crate::store::{DirectoryLock, MIRROR_FILE_NAME, UnreadMirrors, read_mirror, read_mirror_for_recovery};
+use crate::storage::store::{
+    DirectoryLock, MIRROR_FILE_NAME, UnreadMirrors, read_mirror, read_mirror_for_recovery,
+};
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";

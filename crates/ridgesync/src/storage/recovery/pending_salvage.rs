@@ -8,7 +8,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{Delivery, Entry, View};
 
 use super::{BATCH_LENGTH, PENDING_DIRECTORY_NAME, remove_directory};
-use crate::store::DamagedStore;
+use crate::storage::store::DamagedStore;
 
 /// Copies the entries of the damaged stores for which a tablet's rebuild had no space.
 #[derive(Default)]

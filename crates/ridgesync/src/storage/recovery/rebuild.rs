@@ -11,7 +11,7 @@ use super::{PENDING_DIRECTORY_NAME, SALVAGE_DIRECTORY_NAME, remove_directory};
 use crate::files::{create_private_directory, sync_parent_directory};
 use crate::storage::board_mirror::read_board_mirror;
 use crate::storage::loss_marker::read_omitted_boards;
-use crate::store::{
+use crate::storage::store::{
     DamagedStore, DirectoryLock, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror, is_space_error,
     read_mirror_for_recovery,
 };

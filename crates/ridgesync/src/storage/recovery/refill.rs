@@ -8,7 +8,7 @@ use crate::DiskStore;
 use crate::storage::board_mirror::read_mirrored_entries;
 use crate::storage::loss_marker::set_loss_marker;
 use crate::storage::mirroring::MirrorContents;
-use crate::store::{DamagedStore, read_mirror_for_recovery};
+use crate::storage::store::{DamagedStore, read_mirror_for_recovery};
 
 const FULL_DISK_BATCH_LENGTH: usize = 128 << 10;
 

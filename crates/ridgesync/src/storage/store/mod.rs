@@ -64,7 +64,7 @@ pub struct DiskStore {
     /// In a cell because a replica lends its store only by shared reference, and the node maintains it.
     writer: RefCell<StoreWriter>,
     reader: DiskReader,
-    pub(crate) device: DeviceId,
+    pub(super) device: DeviceId,
     has_removed_own_entries: Cell<bool>,
     lock: DirectoryLock,
 }
@@ -77,32 +77,32 @@ impl DiskStore {
         Self::open_locked(DirectoryLock::acquire(data_directory)?, device)
     }
 
-    pub(crate) fn exists(data_directory: &Path) -> Result<bool> {
+    pub(super) fn exists(data_directory: &Path) -> Result<bool> {
         let path = data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
         path.try_exists().map_err(Error::for_path("look up", &path))
     }
 
     /// Whether the database of a store that is not open has pages that cannot be read. Reads the whole file.
-    pub(crate) fn has_bad_sectors_in(data_directory: &Path) -> bool {
+    pub(super) fn has_bad_sectors_in(data_directory: &Path) -> bool {
         File::open(data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME))
             .is_ok_and(|file| scan_sectors(&file))
     }
 
     /// Like [`DiskStore::has_bad_sectors_in`], for this store and its write-ahead log.
-    pub(crate) fn has_bad_sectors(&self) -> bool {
+    pub(super) fn has_bad_sectors(&self) -> bool {
         let log_path = self.lock.path.join(STORE_DIRECTORY_NAME).join(LOG_FILE_NAME);
         scan_sectors(&self.writer.borrow().database_file)
             || File::open(log_path).is_ok_and(|file| scan_sectors(&file))
     }
 
     /// Ends the write-ahead log of a store that is not open at its first bad sector. Returns whether it had one.
-    pub(crate) fn truncate_unreadable_log(data_directory: &Path) -> bool {
+    pub(super) fn truncate_unreadable_log(data_directory: &Path) -> bool {
         let path = data_directory.join(STORE_DIRECTORY_NAME).join(LOG_FILE_NAME);
         bad_sectors::truncate_at_bad_sector(&path).unwrap_or(false)
     }
 
     /// Whether another program has removed or replaced the open database, and has left the data directory.
-    pub(crate) fn is_database_removed(&self) -> bool {
+    pub(super) fn is_database_removed(&self) -> bool {
         let path = self.lock.path.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
         !self.writer.borrow().is_in_memory()
             && !is_file_at(&self.writer.borrow().database_file, &path)
@@ -110,7 +110,7 @@ impl DiskStore {
     }
 
     /// Closes the store. If its database has been removed, copies the open file back for a rebuild to salvage.
-    pub(crate) fn close_for_rebuild(self) -> std::io::Result<()> {
+    pub(super) fn close_for_rebuild(self) -> std::io::Result<()> {
         if !self.is_database_removed() {
             return Ok(());
         }
@@ -123,18 +123,18 @@ impl DiskStore {
         move_content(&source, &open_private_file(&directory.join(DATABASE_FILE_NAME))?)
     }
 
-    pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
+    pub(super) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
         Ok(Self::from_parts(StoreWriter::open(&lock.path)?, lock, device))
     }
 
     /// An empty store in memory, for a rebuild that has no space. After [`DiskStore::end_recovery`] each write fails with
     /// [`StoreError::Full`]. The existing `directory` gets an empty reserve.
-    pub(crate) fn open_in_memory(lock: DirectoryLock, device: DeviceId, directory: &Path) -> Result<Self> {
+    pub(super) fn open_in_memory(lock: DirectoryLock, device: DeviceId, directory: &Path) -> Result<Self> {
         Ok(Self::from_parts(StoreWriter::open_in_memory(&lock.path, directory)?, lock, device))
     }
 
     /// Whether the store is in memory, and the disk now has space for it.
-    pub(crate) fn can_move_to_disk(&self) -> bool {
+    pub(super) fn can_move_to_disk(&self) -> bool {
         self.writer.borrow_mut().can_move_to_disk()
     }
 
@@ -178,46 +178,46 @@ impl DiskStore {
     }
 
     /// Runs the checkpoint that the last commit left for an idle moment. Nothing may be staged.
-    pub(crate) fn run_deferred_checkpoint(&self) {
+    pub(super) fn run_deferred_checkpoint(&self) {
         self.writer.borrow_mut().run_deferred_checkpoint();
     }
 
     /// Why the write-ahead log could not be copied to the database at the last attempt.
-    pub(crate) fn get_checkpoint_error(&self) -> Option<StoreError> {
+    pub(super) fn get_checkpoint_error(&self) -> Option<StoreError> {
         self.writer.borrow().checkpointer.get_error()
     }
 
     /// The bytes of recent entries that the next start would replay.
-    pub(crate) fn get_replay_length(&self) -> u64 {
+    pub(super) fn get_replay_length(&self) -> u64 {
         self.writer.borrow().committed.recent.get_replay_length()
     }
 
-    pub(crate) fn has_staged_writes(&self) -> bool {
+    pub(super) fn has_staged_writes(&self) -> bool {
         !self.writer.borrow().is_idle()
     }
 
-    pub(crate) fn get_commit_count(&self) -> u64 {
+    pub(super) fn get_commit_count(&self) -> u64 {
         self.writer.borrow().committed.recent.get_commit_count()
     }
 
     /// Whether the database lacked acknowledged commits when it was opened.
-    pub(crate) fn has_lost_commits(&self) -> bool {
+    pub(super) fn has_lost_commits(&self) -> bool {
         self.writer.borrow().has_lost_commits
     }
 
     /// Until [`DiskStore::end_recovery`], commits leave the mirror unchanged, and a restart finds lost commits.
-    pub(crate) fn begin_recovery(&self) -> Result<(), StoreError> {
+    pub(super) fn begin_recovery(&self) -> Result<(), StoreError> {
         self.reader.randomize_removal_count();
         Ok(self.writer.borrow_mut().begin_recovery()?)
     }
 
     /// The mirror stays incomplete.
-    pub(crate) fn end_recovery(&self) {
+    pub(super) fn end_recovery(&self) {
         self.writer.borrow_mut().end_recovery();
     }
 
     /// Stores rows of `table` that a recovery has found, and commits. Nothing may be staged.
-    pub(crate) fn restore_rows(&self, table: Table, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
+    pub(super) fn restore_rows(&self, table: Table, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
         self.write_and_commit(|connection, Contents { pair_digest, .. }| {
             for &(key, value) in rows {
                 if pairs::get_value(connection, table as u8, key)?.as_deref() != Some(value) {
@@ -229,7 +229,7 @@ impl DiskStore {
     }
 
     /// Whether entries of this device were removed since the last call. Only damage causes that.
-    pub(crate) fn take_own_removal(&self) -> bool {
+    pub(super) fn take_own_removal(&self) -> bool {
         self.has_removed_own_entries.take()
     }
 
@@ -238,51 +238,51 @@ impl DiskStore {
     }
 
     /// Whether the reserve is missing for lack of space.
-    pub(crate) fn is_full(&self) -> bool {
+    pub(super) fn is_full(&self) -> bool {
         self.writer.borrow().is_full
     }
 
     /// Whether [`DiskStore::release_reserve`] has any reserve to give up.
-    pub(crate) fn has_reserve(&self) -> bool {
+    pub(super) fn has_reserve(&self) -> bool {
         self.writer.borrow().reserve.length > 0
     }
 
     /// Whether a rebuild had no disk space for this store.
-    pub(crate) fn is_in_memory(&self) -> bool {
+    pub(super) fn is_in_memory(&self) -> bool {
         self.writer.borrow().is_in_memory()
     }
 
     /// Gives up the reserve and the write-ahead log's space. Nothing may be staged.
-    pub(crate) fn release_reserve(&self) -> Result<(), StoreError> {
+    pub(super) fn release_reserve(&self) -> Result<(), StoreError> {
         Ok(self.writer.borrow_mut().release_reserve()?)
     }
 
     /// Gives the space of the database's free pages to the other files. Nothing may be staged.
-    pub(crate) fn deallocate_free_pages(&self) -> Result<(), StoreError> {
+    pub(super) fn deallocate_free_pages(&self) -> Result<(), StoreError> {
         Ok(self.writer.borrow_mut().deallocate_free_pages()?)
     }
 
     /// Takes the reserve again if there is space for it.
-    pub(crate) fn restore_reserve(&self) {
+    pub(super) fn restore_reserve(&self) {
         self.writer.borrow_mut().grow_reserve();
     }
 
-    pub(crate) fn borrow_mirror(&self) -> RefMut<'_, Mirror> {
+    pub(super) fn borrow_mirror(&self) -> RefMut<'_, Mirror> {
         RefMut::map(self.writer.borrow_mut(), |writer| &mut writer.mirror)
     }
 
     /// Appends the encoded `records` that the mirror's `content` lacks.
-    pub(crate) fn complete_mirror(&self, content: &[u8], records: &[u8]) {
+    pub(super) fn complete_mirror(&self, content: &[u8], records: &[u8]) {
         self.writer.borrow_mut().complete_mirror(content, records);
     }
 
     /// Replaces the mirror with encoded [`MirrorRecord`]s.
-    pub(crate) fn replace_mirror(&self, records: &[u8]) -> Result<(), StoreError> {
+    pub(super) fn replace_mirror(&self, records: &[u8]) -> Result<(), StoreError> {
         Ok(self.writer.borrow_mut().replace_mirror(records)?)
     }
 
     /// The stored names of the peers met.
-    pub(crate) fn load_peer_names(&self) -> Result<Vec<(DeviceId, String)>, StoreError> {
+    pub(super) fn load_peer_names(&self) -> Result<Vec<(DeviceId, String)>, StoreError> {
         let mut names = Vec::new();
         self.read(|connection, _| {
             pairs::scan_table(connection, PEER_NAME_TABLE, |key, name| {
@@ -294,7 +294,7 @@ impl DiskStore {
     }
 
     /// Stores the names of peers and commits. Nothing may be staged.
-    pub(crate) fn save_peer_names(&self, names: &[(DeviceId, String)]) -> Result<(), StoreError> {
+    pub(super) fn save_peer_names(&self, names: &[(DeviceId, String)]) -> Result<(), StoreError> {
         self.write_and_commit(|connection, Contents { pair_digest, .. }| {
             names.iter().try_for_each(|(device, name)| {
                 let key = device.0.to_be_bytes();

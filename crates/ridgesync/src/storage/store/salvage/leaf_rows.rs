@@ -5,7 +5,7 @@
 use ridgesync_core::store::StoreError;
 
 use super::pages::{Page, read_u32};
-use crate::store::database::PAGE_SIZE;
+use crate::storage::store::database::PAGE_SIZE;
 
 /// The first bytes of overflow, index and interior pages. A leaf has 13, unless that byte is damaged.
 const OTHER_PAGE_TYPES: [u8; 5] = [0, 1, 2, 5, 10];

@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use crate::store::database::PAGE_SIZE;
+use crate::storage::store::database::PAGE_SIZE;
 
 pub(super) type Page = [u8; PAGE_SIZE as usize];
 
