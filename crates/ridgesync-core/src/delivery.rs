@@ -1,12 +1,13 @@
 //! What sessions hand to the replica.
 
-use crate::board_set::Scope;
 use crate::codec::{DifferencePiece, SlotPosition};
-use crate::peer_cache::CacheKey;
-use crate::serialization::serialize;
 use crate::state::{
-    Age, JoinRequest, KnownCut, Origin, Piece, Profile, RefillRequest, Report, StagingOptions, StateTransfer,
+    ArchiveTime, JoinRequest, KnownCut, Piece, Profile, RefillRequest, Report, SnapshotCut, StagingOptions,
+    StateTransfer,
 };
+use crate::store::peer_cache::CacheKey;
+use crate::types::board_set::Scope;
+use crate::types::serialization::serialize;
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
 
 /// Validated data or knowledge from a peer. Deliveries of one session must be ingested in order.
@@ -42,7 +43,7 @@ pub enum Delivery {
         piece: DifferencePiece,
     },
     /// The cut has all that an archive had at this instant.
-    Age(Age, DotSet),
+    ArchiveTime(ArchiveTime, DotSet),
     /// Dots that exist. Later sessions need not name their writers again.
     KnownDots(DotSet),
     /// A cut that archives store.
@@ -60,7 +61,7 @@ pub enum Delivery {
     /// The unarchived entries that a peer nearer to an archive stores.
     StoredUpstream(DotSet),
     /// Pieces of snapshots that were taken at one cut.
-    Snapshots(Origin, Vec<(BoardId, Piece)>, StagingOptions),
+    Snapshots(SnapshotCut, Vec<(BoardId, Piece)>, StagingOptions),
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
@@ -75,7 +76,7 @@ pub enum Delivery {
     /// The peer needs a later snapshot than a carried one that has this many archived entries.
     SnapshotRejected(u64),
     /// Bounds on the stamps that some archived entries have written.
-    StampBounds(crate::stamp_bounds::BoundedCut),
+    StampBounds(crate::items::stamp_bounds::BoundedCut),
     /// The first names of boards.
     Names(Vec<(BoardId, String)>),
     /// A peer's first names, renames and closings of boards.

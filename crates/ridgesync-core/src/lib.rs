@@ -6,56 +6,28 @@
 
 #![forbid(unsafe_code)]
 
-mod arrivals;
-mod board_set;
 mod causality;
-mod change;
-mod clock;
 pub mod codec;
-mod conflicts;
-mod coverage;
 mod delivery;
-mod devices;
 pub mod dot_set;
 mod duplicates;
-pub mod entry;
 mod error;
-pub mod history;
-mod ids;
 pub mod items;
 pub mod local;
-pub mod memory_store;
 mod migration;
-mod notice;
-mod peer_cache;
-mod precondition;
-mod range_list;
-mod released_acceptances;
 mod replica;
-mod serialization;
 mod session;
-mod stamp;
-mod stamp_bounds;
 mod state;
-mod status;
 pub mod store;
 mod tuning;
-pub mod varint;
+mod types;
 mod view;
 
-pub use board_set::{BoardSet, Scope};
-pub use change::{Change, Cursor};
-pub use clock::Time;
 pub use delivery::{Delivery, Download};
-pub use devices::{DeviceContact, Holders};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use duplicates::RequestCopy;
-pub use entry::{Entry, EntryRef};
 pub use error::ReplicaError;
-pub use ids::{BoardId, DeviceId, Dot, WriterId};
-pub use memory_store::MemoryStore;
-pub use notice::{Notice, SignedNotice};
-pub use precondition::Precondition;
+pub use replica::Precondition;
 pub use replica::{
     MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig,
     RequestOutcome,
@@ -65,11 +37,21 @@ pub use session::{
     PROTOCOL_VERSION, PendingWork, Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec,
     Work,
 };
-pub use stamp::Stamp;
 pub use state::{
-    Age, DiskSpace, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION,
+    ArchiveTime, DiskSpace, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION,
 };
-pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
+pub use state::{Change, Cursor};
+pub use state::{Notice, SignedNotice};
+pub use store::memory_store;
+pub use store::memory_store::MemoryStore;
 pub use tuning::Tuning;
-pub use varint::DecodeError;
+pub use types::board_set::{BoardSet, Scope};
+pub use types::clock::Time;
+pub use types::entry::{Entry, EntryRef};
+pub use types::ids::{BoardId, DeviceId, Dot, WriterId};
+pub use types::stamp::Stamp;
+pub use types::varint::DecodeError;
+pub use types::{entry, varint};
+pub use view::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};
+pub use view::{DeviceContact, Holders};

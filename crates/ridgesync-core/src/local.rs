@@ -78,7 +78,7 @@ fn open_session<A: Store, B: Store>(
     let config = SessionConfig {
         relay,
         is_live: false,
-        ..SessionConfig::new(peer.0.device, peer.0.is_archive, is_dialer)
+        ..SessionConfig::new(peer.0.device(), peer.0.role().is_archive(), is_dialer)
     };
     Ok(Session::new(config, &Hub::default(), &Context { view: &replica.view(), store: replica.store(), now }))
 }

@@ -6,7 +6,7 @@
 use super::dot_sets::{RankModel, decode_with, encode_with};
 use super::entropy::numbers::NumberModel;
 use super::entropy::range_coder::Coder;
-use crate::board_set::BoardRange;
+use crate::types::board_set::BoardRange;
 use crate::{BoardId, BoardSet, DecodeError, DeviceId};
 
 /// The most boards in a set from a peer: 50 times a fleet of 20,000.

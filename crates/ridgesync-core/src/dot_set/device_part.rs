@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::DotRange;
 use super::table::{DeviceTable, Span};
-use crate::range_list::{KeyedRange, append_ranks, append_selection, split_while};
+use crate::types::range_list::{KeyedRange, append_ranks, append_selection, split_while};
 use crate::{DeviceId, Dot, WriterId};
 
 /// One device's share of a set. Except for iterating over its ranges, no method reads all of its writers.

@@ -25,7 +25,7 @@ pub use self::range::DotRange;
 pub(crate) use self::stored::TableExtension;
 use self::table::Span;
 pub(crate) use self::table::WriterTable;
-use crate::range_list::{RangeList, split_while};
+use crate::types::range_list::{RangeList, split_while};
 use crate::{DeviceId, Dot, WriterId};
 
 /// The length of [`DotSet::compute_bucket_hashes`].

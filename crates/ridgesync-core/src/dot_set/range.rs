@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::range_list::implement_keyed_range;
+use crate::types::range_list::implement_keyed_range;
 use crate::{Dot, WriterId};
 
 /// The dots of `writer` from `first` to `last`, inclusive.

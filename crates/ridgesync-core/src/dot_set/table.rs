@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::DotRange;
-use crate::range_list::implement_keyed_range;
+use crate::types::range_list::implement_keyed_range;
 use crate::{DecodeError, DeviceId, Dot, WriterId};
 
 const POSITION_BITS: u32 = u64::BITS - WriterId::RUN_BITS;

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::RequestCopy;
 use crate::entry::RequestHash;
 use crate::items::{Amount, Effect, SliceOperation, parse_slice};
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 use crate::{Dot, EntryRef};
 
 /// The request hash of every write-back.

@@ -18,7 +18,7 @@ pub(crate) use self::index::CopyIndex;
 pub use self::redirection::Redirection;
 pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
 use crate::items::{Birth, Effect, ItemKey, SliceOperation, find_wall_s, parse_slice};
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, EntryRef, Stamp};
 
 /// A copy that writes more items lists only their births. Every device receives each notice ahead of all entries.

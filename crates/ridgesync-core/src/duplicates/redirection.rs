@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{ItemWrite, MAX_LISTED_ID_COUNT, RequestCopy, WriteKind};
 use crate::entry::Exemption;
 use crate::items::{Birth, Effect, ItemKey, SliceOperation, parse_slice};
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, Entry, EntryRef, Stamp};
 
 /// Says that some operations of an entry are on items that a copy has created. While that copy is void and another counts,

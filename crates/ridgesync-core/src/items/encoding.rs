@@ -4,7 +4,7 @@ use smallvec::{Array, SmallVec};
 
 use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
-use crate::stamp::TailElement;
+use crate::types::stamp::TailElement;
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 

@@ -11,7 +11,7 @@ use super::expiry::EXPIRED_BOARD;
 use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{AbsentField, Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
 /// An item as a board shows it. The JSON form has `fields` and `counters`.

@@ -2,7 +2,7 @@
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 use crate::varint::{Reader, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 

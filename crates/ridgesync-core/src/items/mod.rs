@@ -33,6 +33,7 @@ mod slice;
 mod slot;
 mod slot_list;
 mod sparse_repair;
+pub(crate) mod stamp_bounds;
 mod tags;
 mod tallies;
 mod task_index;

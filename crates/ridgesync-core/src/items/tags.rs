@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Birth, BoardMap, ItemKey, Slot};
 use crate::BoardId;
-use crate::serialization::compute_hash;
+use crate::types::serialization::compute_hash;
 
 /// Opaque texts that name an item, and one state of it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

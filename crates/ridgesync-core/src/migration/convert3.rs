@@ -1,33 +1,39 @@
 //! The present value for each stored value of formats 2 and 3.
 
 use bytes::Bytes;
+use imbl::OrdMap;
 
-use super::origin_ids::OriginIds;
-use super::{check_installed_boards, drop_staged_snapshot, store3};
-use crate::clock::Clock;
+use super::cut_ids::SnapshotCutIds;
+use super::{check_installed_boards, convert_role, drop_staged_snapshot, store3};
 use crate::items::{BoardState, Difference};
-use crate::serialization::compute_hash;
 use crate::state::{
-    Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece, Replacements,
-    SavedBoard, Snapshots, State, StateTransfer,
+    Counters, CustodyEvent, DirectoryEvent, Event, FreshnessEvent, HeadSummary, JoinRequest, KnownCut,
+    LogEvent, Neighborhood, NoticeEvent, PersistenceEvent, Piece, RelayEvent, RemoteEvent, RepairEvent,
+    ReplacementEvent, Replacements, ReplicaSetEvent, RetentionEvent, SavedBoard, SnapshotCut, SnapshotEvent,
+    State, StateImage, StateTransfer, TransferEvent, UpgradeEvent, VisibilityEvent, collect_write_offs,
 };
 use crate::store::{StoreError, describe_damage};
+use crate::types::clock::Clock;
+use crate::types::serialization::compute_hash;
 use crate::{
     BoardId, BoardSet, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, EntryRef, Notice, Scope, SignedNotice,
     Stamp, WriterId,
 };
 
-pub(super) fn compute_stored_id(origin: &Origin) -> u64 {
+pub(super) fn compute_stored_id(snapshot_cut: &SnapshotCut) -> u64 {
     let store_range =
         |range: DotRange| store3::DotRange { writer: range.writer.0, first: range.first, last: range.last };
-    compute_hash(&(Vec::from_iter(origin.cut.ranges().map(store_range)), origin.stamp.0))
+    compute_hash(&(Vec::from_iter(snapshot_cut.cut.ranges().map(store_range)), snapshot_cut.stamp.0))
 }
 
-pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -> Result<State, StoreError> {
+pub(super) fn convert_state(
+    stored: store3::State,
+    cut_ids: &mut SnapshotCutIds,
+) -> Result<State, StoreError> {
     let convert_deadline = |((board, item), deadline_s)| ((BoardId(board), item), deadline_s);
-    let mut state = State {
+    let mut image = StateImage {
         device: DeviceId(stored.device),
-        is_archive: stored.is_archive,
+        role: convert_role(stored.is_archive, false),
         visible: stored.visible.into(),
         archived: stored.archived.into(),
         whole: stored.whole.0,
@@ -55,77 +61,99 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         neighborhood: stored.neighborhood.into(),
         meetings: stored.meetings.into_iter().map(|(peer, meeting)| (DeviceId(peer), meeting)).collect(),
         counters: stored.counters.into(),
-        ..State::default()
+        ..StateImage::default()
     };
     // A tablet dropped the entries and its snapshots when the notice arrived. An archive can still hold the entries.
-    if !state.is_archive {
-        state.applied_write_offs = state.collect_write_offs();
+    if !stored.is_archive {
+        image.applied_write_offs = collect_write_offs(&image.notices);
     }
-    state.snapshots = convert_snapshots(stored.snapshots, &state, origin_ids)?;
-    Ok(state)
+    convert_snapshots(stored.snapshots, &mut image, cut_ids)?;
+    Ok(image.into())
 }
 
-/// The event to apply to `state` in place of `stored`.
+/// The events to apply to `state` in place of `stored`.
 pub(super) fn convert_event(
     stored: store3::Event,
-    state: &mut State,
-    origin_ids: &mut OriginIds,
-) -> Result<Event, StoreError> {
+    state: &State,
+    cut_ids: &mut SnapshotCutIds,
+) -> Result<Vec<Event>, StoreError> {
     use store3::Event::*;
-    Ok(match stored {
-        Stored(dots) => Event::Stored(dots.0),
-        Covered(scope, dots) => Event::Covered(scope.into(), dots.0),
-        CutLearned(known) => Event::CutLearned(known.into()),
-        Archived(dots) => Event::Archived(dots.0),
-        Committed(dot) => Event::Committed(dot.into()),
-        Forwarded(dot) => Event::Forwarded(dot.into()),
-        Advanced(dots) => Event::Advanced(dots.0, None),
+    Ok(vec![match stored {
+        Stored(dots) => LogEvent::Stored(dots.0).into(),
+        Covered(scope, dots) => LogEvent::Covered(scope.into(), dots.0).into(),
+        CutLearned(known) => RemoteEvent::CutLearned(known.into()).into(),
+        Archived(dots) => CustodyEvent::Archived(dots.0).into(),
+        Committed(dot) => VisibilityEvent::Committed(dot.into()).into(),
+        Forwarded(dot) => CustodyEvent::Forwarded(dot.into()).into(),
+        Advanced(dots) => VisibilityEvent::Advanced(dots.0, None).into(),
         Installed { boards, added } => {
             let boards = boards.into_iter().map(|(board, is_retained)| (BoardId(board), is_retained));
-            Event::Installed { boards: check_installed_boards(boards.collect(), state)?, added: added.0 }
+            VisibilityEvent::Installed {
+                boards: check_installed_boards(boards.collect(), state)?,
+                added: added.0,
+            }
+            .into()
         }
-        BoardsCreated(boards) => Event::BoardsCreated(boards.into()),
-        BoardsNamed(names) => {
-            Event::BoardsNamed(names.into_iter().map(|(board, name)| (BoardId(board), name)).collect())
-        }
+        BoardsCreated(boards) => VisibilityEvent::BoardsCreated(boards.into()).into(),
+        BoardsNamed(names) => DirectoryEvent::BoardsNamed(
+            names.into_iter().map(|(board, name)| (BoardId(board), name)).collect(),
+        )
+        .into(),
         ReplicaSetChanged { join, leave } => {
-            Event::ReplicaSetChanged { join: join.into(), leave: leave.into() }
+            ReplicaSetEvent::Changed { join: join.into(), leave: leave.into() }.into()
         }
-        OriginLearned(origin) => Event::OriginLearned(convert_origin(origin, state)),
-        PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_err() => {
+        OriginLearned(snapshot_cut) => SnapshotEvent::CutLearned(convert_snapshot_cut(
+            snapshot_cut,
+            state.notices().applied_write_offs(),
+        ))
+        .into(),
+        PieceStaged(board, piece)
+            if cut_ids.convert_id(piece.origin_id, state.snapshots().cuts()).is_err() =>
+        {
             drop_staged_snapshot(BoardId(board))
         }
-        PieceStaged(board, piece) => {
-            Event::PieceStaged(BoardId(board), convert_piece(piece, &state.snapshots, origin_ids)?)
-        }
+        PieceStaged(board, piece) => SnapshotEvent::PieceStaged(
+            BoardId(board),
+            convert_piece(piece, state.snapshots().cuts(), cut_ids)?,
+        )
+        .into(),
         SnapshotsDropped { staged, retained } => {
-            Event::SnapshotsDropped { staged: staged.into(), retained: retained.into() }
+            SnapshotEvent::Dropped { staged: staged.into(), retained: retained.into() }.into()
         }
-        FoundStale(cut) => Event::FoundStale(cut.into()),
-        RepairsScheduled(deadlines) => Event::RepairsScheduled(
+        FoundStale(cut) => ReplacementEvent::FoundStale(cut.into()).into(),
+        RepairsScheduled(deadlines) => RepairEvent::Scheduled(
             deadlines
                 .into_iter()
                 .map(|((board, item), deadline_s)| ((BoardId(board), item), deadline_s))
                 .collect(),
-        ),
-        MilestoneSet { wall_s } => Event::RetentionCheckpointSet { wall_s },
-        NoticeLearned(signed) => Event::NoticeLearned(signed.into()),
-        NeighborsLearned(boards) => Event::NeighborsLearned(boards.map(BoardSet::from)),
-        JoinRequested { request, wall_s } => Event::JoinRequested { request: request.into(), wall_s },
-        NeighborhoodExpired { wall_s } => Event::NeighborhoodExpired { wall_s },
-        Adopted(dots) => Event::Pinned(dots.0),
-        Met { peer, is_archive, wall_s } => Event::Met { peer: DeviceId(peer), is_archive, wall_s },
-        Recovered(dots) => Event::Recovered(dots.into_iter().map(Dot::from).collect()),
-        FloorRaised(cut) => Event::ExpiryLearned(cut.into()),
+        )
+        .into(),
+        MilestoneSet { wall_s } => RetentionEvent::CheckpointSet { wall_s }.into(),
+        NoticeLearned(signed) => NoticeEvent::Learned(signed.into()).into(),
+        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards.map(BoardSet::from), 0).into(),
+        JoinRequested { request, wall_s } => {
+            RelayEvent::JoinRequested { request: request.into(), wall_s }.into()
+        }
+        NeighborhoodExpired { wall_s } => RelayEvent::NeighborhoodExpired { wall_s }.into(),
+        Adopted(dots) => CustodyEvent::Pinned(dots.0).into(),
+        Met { peer, is_archive, wall_s } => {
+            FreshnessEvent::Met { peer: DeviceId(peer), is_archive, wall_s }.into()
+        }
+        Recovered(dots) => CustodyEvent::Recovered(dots.into_iter().map(Dot::from).collect()).into(),
+        FloorRaised(cut) => RetentionEvent::ExpiryLearned(cut.into()).into(),
         CoalescedEntriesApplied(step, entries) => {
-            stage_step(step, apply_coalesced_entries(&entries, state), state)
+            let entries = Vec::from_iter(entries.into_iter().map(|(stamp, body)| (Stamp(stamp), body)));
+            let transfer = convert_step(step, list_changed_boards(&entries));
+            return Ok(std::iter::once(UpgradeEvent::EntriesCoalesced(entries).into())
+                .chain(transfer)
+                .collect());
         }
         CoalescedStepApplied(step, differences) => {
             let content = differences.into_iter().map(|(board, bytes)| (BoardId(board), bytes)).collect();
-            stage_step(step, content, state)
+            return Ok(convert_step(step, content).into());
         }
-        BoardsSaved(boards) => Event::BoardsSaved(boards.into()),
-    })
+        BoardsSaved(boards) => PersistenceEvent::BoardsSaved(boards.into()).into(),
+    }])
 }
 
 pub(super) fn convert_board(stored: store3::SavedBoard) -> Result<SavedBoard, StoreError> {
@@ -136,23 +164,16 @@ fn convert_slots(bytes: &[u8]) -> Result<BoardState, StoreError> {
     BoardState::from_bytes(bytes).map_err(describe_damage)
 }
 
-/// Applies the slices of `entries` to the active boards. Returns an empty difference for each board that they touch.
-fn apply_coalesced_entries(entries: &[(store3::Stamp, Bytes)], state: &mut State) -> Difference {
-    let mut changed_boards = Vec::new();
-    for (stamp, body) in entries {
-        let entry = EntryRef { dot: Dot::default(), stamp: Stamp(*stamp), body };
-        for (board, slice) in entry.slices() {
-            if let Some(slots) = state.boards.get_mut(&board) {
-                slots.apply_slice(board, entry.stamp, slice);
-            }
-            changed_boards.push(board);
-        }
-    }
-    BoardSet::from_iter(changed_boards).iter().map(|board| (board, Bytes::new())).collect()
+/// An empty difference for each board that `entries` touch.
+fn list_changed_boards(entries: &[(Stamp, Bytes)]) -> Difference {
+    let slices = entries
+        .iter()
+        .flat_map(|(stamp, body)| EntryRef { dot: Dot::default(), stamp: *stamp, body }.slices());
+    BoardSet::from_iter(slices.map(|(board, _)| board)).iter().map(|board| (board, Bytes::new())).collect()
 }
 
-/// Stages a coalesced step as a complete state transfer, and returns the event that applies it.
-fn stage_step(stored: store3::CoalescedStep, difference: Difference, state: &mut State) -> Event {
+/// The events that stage a coalesced step as a complete state transfer, and apply it.
+fn convert_step(stored: store3::CoalescedStep, difference: Difference) -> [Event; 2] {
     let transfer = StateTransfer {
         base: stored.base.0,
         cut: stored.cut.0,
@@ -164,43 +185,48 @@ fn stage_step(stored: store3::CoalescedStep, difference: Difference, state: &mut
         difference,
         ..StateTransfer::default()
     };
-    state.transfer = Some(transfer.into());
-    Event::TransferApplied(Default::default())
+    [TransferEvent::Started(transfer.into()), TransferEvent::Applied(Default::default())].map(Event::from)
+}
+
+fn convert_snapshot_cut(stored: store3::Origin, applied_write_offs: &DotSet) -> SnapshotCut {
+    let write_offs = applied_write_offs.intersection(&stored.cut.0);
+    SnapshotCut {
+        cut: stored.cut.into(),
+        stamp: Stamp(stored.stamp),
+        write_offs,
+        dependencies: DotSet::new(),
+    }
 }
 
 fn convert_snapshots(
     stored: store3::Snapshots,
-    state: &State,
-    origin_ids: &mut OriginIds,
-) -> Result<Snapshots, StoreError> {
-    let mut snapshots = Snapshots::default();
+    image: &mut StateImage,
+    cut_ids: &mut SnapshotCutIds,
+) -> Result<(), StoreError> {
     for (stored_id, origin) in stored.origins {
-        origin_ids.insert_origin(stored_id, convert_origin(origin, state), &mut snapshots);
+        cut_ids.insert_snapshot_cut(
+            stored_id,
+            convert_snapshot_cut(origin, &image.applied_write_offs),
+            &mut image.snapshot_cuts,
+        );
     }
     for (board, pieces) in stored.staged {
-        let pieces = pieces.into_iter().map(|piece| convert_piece(piece, &snapshots, origin_ids));
-        let pieces = pieces.collect::<Result<_, _>>()?;
-        snapshots.staged.insert(BoardId(board), pieces);
+        let pieces = pieces.into_iter().map(|piece| convert_piece(piece, &image.snapshot_cuts, cut_ids));
+        image.staged.insert(BoardId(board), pieces.collect::<Result<_, _>>()?);
     }
     for (board, piece) in stored.retained {
-        let piece = convert_piece(piece, &snapshots, origin_ids)?;
-        snapshots.retained.insert(BoardId(board), piece);
+        image.retained.insert(BoardId(board), convert_piece(piece, &image.snapshot_cuts, cut_ids)?);
     }
-    Ok(snapshots)
-}
-
-fn convert_origin(stored: store3::Origin, state: &State) -> Origin {
-    let write_offs = state.applied_write_offs.intersection(&stored.cut.0);
-    Origin { cut: stored.cut.into(), stamp: Stamp(stored.stamp), write_offs, dependencies: DotSet::new() }
+    Ok(())
 }
 
 fn convert_piece(
     stored: store3::Piece,
-    snapshots: &Snapshots,
-    origin_ids: &mut OriginIds,
+    cuts: &OrdMap<u64, SnapshotCut>,
+    cut_ids: &mut SnapshotCutIds,
 ) -> Result<Piece, StoreError> {
     Ok(Piece {
-        origin_id: origin_ids.convert_id(stored.origin_id, snapshots)?,
+        cut_id: cut_ids.convert_id(stored.origin_id, cuts)?,
         heads: stored.heads.0,
         start: stored.start,
         end: stored.end,
@@ -253,13 +279,9 @@ impl From<store3::Scope> for Scope {
 
 impl From<store3::Counters> for Counters {
     fn from(stored: store3::Counters) -> Self {
-        Self {
-            clock: Clock { latest: Stamp::from_bits(stored.clock.latest) },
-            cursor: Cursor { change_count: stored.cursor.change_count, digest: stored.cursor.digest },
-            foreign_bytes: stored.foreign_bytes,
-            custody_bytes: stored.custody_bytes,
-            repair_count: stored.repair_count,
-        }
+        let clock = Clock { latest: Stamp::from_bits(stored.clock.latest) };
+        let cursor = Cursor { change_count: stored.cursor.change_count, digest: stored.cursor.digest };
+        Self::new(clock, cursor, [stored.foreign_bytes, stored.custody_bytes], stored.repair_count)
     }
 }
 
@@ -323,20 +345,19 @@ mod tests {
     #[test]
     fn a_piece_gets_whichever_origin_remains_of_two_with_one_stored_id() {
         let dots = DotSet::from_prefixes([Dot::new(WriterId(1 << 56), 3)]);
-        let learned = Origin {
+        let learned = SnapshotCut {
             cut: Cut::find_within(dots.clone()),
             stamp: Stamp(7),
             write_offs: DotSet::new(),
             dependencies: DotSet::new(),
         };
         let (stored_id, left) =
-            (compute_stored_id(&learned), Origin { dependencies: dots, ..learned.clone() });
-        let mut origin_ids = OriginIds::new(compute_stored_id);
-        for origin in [left.clone(), learned, left] {
-            let (id, mut snapshots) = (origin.compute_id(), Snapshots::default());
-            snapshots.origins.insert(id, origin);
-            assert_eq!(origin_ids.convert_id(stored_id, &snapshots), Ok(id));
+            (compute_stored_id(&learned), SnapshotCut { dependencies: dots, ..learned.clone() });
+        let mut cut_ids = SnapshotCutIds::new(compute_stored_id);
+        for snapshot_cut in [left.clone(), learned, left] {
+            let id = snapshot_cut.compute_id();
+            assert_eq!(cut_ids.convert_id(stored_id, &OrdMap::unit(id, snapshot_cut)), Ok(id));
         }
-        assert!(origin_ids.convert_id(stored_id, &Snapshots::default()).is_err());
+        assert!(cut_ids.convert_id(stored_id, &OrdMap::new()).is_err());
     }
 }

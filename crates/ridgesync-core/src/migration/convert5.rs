@@ -1,27 +1,37 @@
 //! The present value for each stored value of formats 4 and 5.
 
-use super::labels::{ReleasedLabels, apply_label};
-use super::origin_ids::OriginIds;
+use imbl::OrdMap;
+
+use super::cut_ids::SnapshotCutIds;
 use super::unverified_boards::convert_marks;
-use super::{check_installed_boards, drop_staged_snapshot, store5};
-use crate::clock::Clock;
+use super::{check_installed_boards, convert_role, drop_staged_snapshot, store5};
 use crate::items::BoardState;
 use crate::state::board_mirror::{Flags, Record, Summary};
 use crate::state::{
-    AddedState, Age, BoardSource, Counters, Defect, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood,
-    Origin, Piece, Report, Snapshots, State, StateTransfer, StoredReport,
+    ArchiveTime, BoardSource, Counters, CustodyEvent, Defect, DirectoryEvent, Event, FreshnessEvent,
+    HeadSummary, JoinRequest, KnownCut, LogEvent, Neighborhood, NoticeEvent, PersistenceEvent, Piece,
+    RelayEvent, ReleasedLabels, RemoteEvent, RepairEvent, ReplacementEvent, ReplicaSetEvent, Report,
+    RetentionEvent, SnapshotCut, SnapshotEvent, State, StateImage, StateTransfer, StoredReport,
+    TransferEvent, UpgradeEvent, VisibilityEvent,
 };
 use crate::store::{StoreError, describe_damage};
+use crate::types::clock::Clock;
 use crate::{Notice, SignedNotice, Stamp};
 
 pub(super) fn convert_state(
     stored: store5::State,
     added: store5::AddedState,
-    origin_ids: &mut OriginIds,
+    cut_ids: &mut SnapshotCutIds,
 ) -> Result<State, StoreError> {
-    Ok(State {
+    let mut released_labels = ReleasedLabels {
+        first_names: added.first_names,
+        leaving_boards: stored.closing_boards,
+        ..Default::default()
+    };
+    stored.labels.into_iter().for_each(|(board, label)| released_labels.set_label(board, label.into()));
+    let mut image = StateImage {
         device: stored.device,
-        is_archive: stored.is_archive,
+        role: convert_role(stored.is_archive, stored.own_dependencies.is_some()),
         visible: stored.visible,
         archived: stored.archived,
         whole: stored.whole,
@@ -35,10 +45,13 @@ pub(super) fn convert_state(
         active: stored.active,
         joining: stored.joining,
         hidden: stored.hidden,
-        snapshots: convert_snapshots(stored.snapshots, origin_ids)?,
         transfer: stored.transfer.map(|transfer| StateTransfer::from(transfer).into()),
         lost_transfer_count: stored.lost_transfer_count,
-        ages: stored.ages.into_iter().map(|(age, cut)| (age.into(), cut)).collect(),
+        archive_times: stored
+            .ages
+            .into_iter()
+            .map(|(archive_time, cut)| (archive_time.into(), cut))
+            .collect(),
         known_dots: stored.known_dots,
         replacements: convert_marks(stored.written_off, stored.stale_until, added.unverified),
         applied_write_offs: stored.applied_write_offs,
@@ -61,132 +74,130 @@ pub(super) fn convert_state(
         lag: stored.lag,
         meetings: stored.meetings,
         counters: stored.counters.into(),
-        added: AddedState {
-            unlisted_transactions: Default::default(),
-            saved_format: added.saved_format,
-            trimmed_cut: Default::default(),
-            refill_arrivals_s: added.refill_arrivals_s,
-            unindexed_requests: Default::default(),
-            released_labels: ReleasedLabels::new(stored.labels, added.first_names, stored.closing_boards),
-            copy_holders: added.copy_holders,
-            has_counted_foreign_bytes: added.has_counted_foreign_bytes,
-            join_request_version: Stamp(added.join_request_version),
-            cut_before_lowering: added.cut_before_lowering,
-            foreign_writes: added.foreign_writes,
-            recovered_transactions: added.recovered_transactions,
-            archived_bounds: Default::default(),
-            retention_clock: added.retention_clock,
-            lag_cut: added.lag_cut,
-        },
-        ..State::default()
-    })
+        saved_format: added.saved_format,
+        refill_arrivals_s: added.refill_arrivals_s,
+        released_labels,
+        copy_holders: added.copy_holders,
+        has_counted_foreign_bytes: added.has_counted_foreign_bytes,
+        join_request_version: Stamp(added.join_request_version),
+        cut_before_lowering: added.cut_before_lowering,
+        foreign_writes: added.foreign_writes,
+        recovered_transactions: added.recovered_transactions,
+        retention_clock: added.retention_clock,
+        lag_cut: added.lag_cut,
+        ..StateImage::default()
+    };
+    convert_snapshots(stored.snapshots, &mut image, cut_ids)?;
+    Ok(image.into())
 }
 
-/// The event to apply to `state` in place of `stored`, if any.
+/// Appends to `events` those to apply to `state` in place of `stored`.
 pub(super) fn convert_event(
     stored: store5::Event,
-    state: &mut State,
-    origin_ids: &mut OriginIds,
-) -> Result<Option<Event>, StoreError> {
+    state: &State,
+    cut_ids: &mut SnapshotCutIds,
+    events: &mut Vec<Event>,
+) -> Result<(), StoreError> {
     use store5::Event::*;
-    Ok(Some(match stored {
-        Stored(dots) => Event::Stored(dots),
-        Covered(scope, dots) => Event::Covered(scope, dots),
-        CutLearned(known) => Event::CutLearned(known.into()),
-        Archived(dots) => Event::Archived(dots),
-        Committed(dot) => Event::Committed(dot),
-        Forwarded(dot) => Event::Forwarded(dot),
-        Advanced(dots) => Event::Advanced(dots, None),
+    let event = match stored {
+        Stored(dots) => LogEvent::Stored(dots).into(),
+        Covered(scope, dots) => LogEvent::Covered(scope, dots).into(),
+        CutLearned(known) => RemoteEvent::CutLearned(known.into()).into(),
+        Archived(dots) => CustodyEvent::Archived(dots).into(),
+        Committed(dot) => VisibilityEvent::Committed(dot).into(),
+        Forwarded(dot) => CustodyEvent::Forwarded(dot).into(),
+        Advanced(dots) => VisibilityEvent::Advanced(dots, None).into(),
         Installed { boards, added } => {
-            Event::Installed { boards: check_installed_boards(boards, state)?, added }
+            VisibilityEvent::Installed { boards: check_installed_boards(boards, state)?, added }.into()
         }
-        BoardsCreated(boards) => Event::BoardsCreated(boards),
-        BoardsNamed(names) => Event::BoardsNamed(names),
+        BoardsCreated(boards) => VisibilityEvent::BoardsCreated(boards).into(),
+        BoardsNamed(names) => DirectoryEvent::BoardsNamed(names).into(),
         ReplicaSetChanged { join, leave } => {
-            let leaving = &mut state.added.released_labels.leaving_boards;
-            *leaving = leaving.difference(&join).difference(&leave);
-            Event::ReplicaSetChanged { join, leave }
+            events.push(UpgradeEvent::LeavingChanged(join.union(&leave), false).into());
+            ReplicaSetEvent::Changed { join, leave }.into()
         }
-        OriginLearned(origin) => Event::OriginLearned(origin.into()),
-        PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_err() => {
+        OriginLearned(snapshot_cut) => SnapshotEvent::CutLearned(snapshot_cut.into()).into(),
+        PieceStaged(board, piece)
+            if cut_ids.convert_id(piece.origin_id, state.snapshots().cuts()).is_err() =>
+        {
             drop_staged_snapshot(board)
         }
         PieceStaged(board, piece) => {
-            Event::PieceStaged(board, convert_piece(piece, &state.snapshots, origin_ids)?)
+            SnapshotEvent::PieceStaged(board, convert_piece(piece, state.snapshots().cuts(), cut_ids)?).into()
         }
-        SnapshotsDropped { staged, retained } => Event::SnapshotsDropped { staged, retained },
-        FoundStale(cut) => Event::FoundStale(cut),
-        RepairsScheduled(deadlines) => Event::RepairsScheduled(deadlines),
-        RetentionCheckpointSet { wall_s } => Event::RetentionCheckpointSet { wall_s },
-        NoticeLearned(signed) => Event::NoticeLearned(signed.into()),
-        NeighborsLearned(boards) => Event::NeighborsLearned(boards),
-        JoinRequested { request, wall_s } => Event::JoinRequested { request: request.into(), wall_s },
-        NeighborhoodExpired { wall_s } => Event::NeighborhoodExpired { wall_s },
-        Pinned(dots) => Event::Pinned(dots),
-        Met { peer, is_archive, wall_s } => Event::Met { peer, is_archive, wall_s },
-        Recovered(dots) => Event::Recovered(dots),
-        ExpiryLearned(cut) => Event::ExpiryLearned(cut),
-        ArchiveHopCountLearned(hop_count) => Event::ArchiveHopCountLearned(hop_count),
-        TransferStarted(transfer) => Event::TransferStarted(Box::new((*transfer).into())),
-        TransferExtended(difference, next) => Event::TransferExtended(difference, next),
-        TransferApplied => Event::TransferApplied(Default::default()),
-        TransferDropped => Event::TransferDropped,
-        AgeLearned(age, cut) => Event::AgeLearned(age.into(), cut),
-        DotsLearned(dots) => Event::DotsLearned(dots),
-        RefillRequested(device, request) => Event::RefillRequested(device, request),
-        BoardsSaved(boards) => Event::BoardsSaved(boards),
-        BoardLabeled(board, label) => {
-            apply_label(state, board, label);
-            return Ok(None);
+        SnapshotsDropped { staged, retained } => SnapshotEvent::Dropped { staged, retained }.into(),
+        FoundStale(cut) => ReplacementEvent::FoundStale(cut).into(),
+        RepairsScheduled(deadlines) => RepairEvent::Scheduled(deadlines).into(),
+        RetentionCheckpointSet { wall_s } => RetentionEvent::CheckpointSet { wall_s }.into(),
+        NoticeLearned(signed) => NoticeEvent::Learned(signed.into()).into(),
+        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards, 0).into(),
+        JoinRequested { request, wall_s } => {
+            RelayEvent::JoinRequested { request: request.into(), wall_s }.into()
         }
-        BoardClosing(board) => {
-            let leaving = &mut state.added.released_labels.leaving_boards;
-            *leaving = leaving.union(&[board].into_iter().collect());
-            return Ok(None);
-        }
+        NeighborhoodExpired { wall_s } => RelayEvent::NeighborhoodExpired { wall_s }.into(),
+        Pinned(dots) => CustodyEvent::Pinned(dots).into(),
+        Met { peer, is_archive, wall_s } => FreshnessEvent::Met { peer, is_archive, wall_s }.into(),
+        Recovered(dots) => CustodyEvent::Recovered(dots).into(),
+        ExpiryLearned(cut) => RetentionEvent::ExpiryLearned(cut).into(),
+        ArchiveHopCountLearned(hop_count) => FreshnessEvent::ArchiveHopCountLearned(hop_count).into(),
+        TransferStarted(transfer) => TransferEvent::Started(Box::new((*transfer).into())).into(),
+        TransferExtended(difference, next) => TransferEvent::Extended(difference, next).into(),
+        TransferApplied => TransferEvent::Applied(Default::default()).into(),
+        TransferDropped => TransferEvent::Dropped.into(),
+        AgeLearned(archive_time, cut) => FreshnessEvent::ArchiveTimeLearned(archive_time.into(), cut).into(),
+        DotsLearned(dots) => RemoteEvent::DotsLearned(dots).into(),
+        RefillRequested(device, request) => RelayEvent::RefillRequested(device, request).into(),
+        BoardsSaved(boards) => PersistenceEvent::BoardsSaved(boards).into(),
+        BoardLabeled(board, label) => UpgradeEvent::BoardLabeled(board, label.into()).into(),
+        BoardClosing(board) => UpgradeEvent::LeavingChanged([board].into_iter().collect(), true).into(),
         ReportStored(device, report) => {
-            Event::ReportStored(device, report.map(|report| Box::new((*report).into())))
+            FreshnessEvent::ReportStored(device, report.map(|report| Box::new((*report).into()))).into()
         }
-        BoardsRebuilt => Event::Installed {
-            boards: state.active.iter().map(|board| (board, BoardSource::Log)).collect(),
+        BoardsRebuilt => VisibilityEvent::Installed {
+            boards: state.active().iter().map(|board| (board, BoardSource::Log)).collect(),
             added: Default::default(),
-        },
-        TableExtended(extension) => Event::TableExtended(extension),
-        BoardsHidden(boards) => Event::BoardsHidden(boards),
-        GatewayBoardsChanged { join, leave } => Event::GatewayBoardsChanged { join, leave },
-        StoredUpstream(dots) => Event::StoredUpstream(dots),
-        StoreUpgraded => Event::UpgradedToFormat5,
-        BoardsRestored(boards) => Event::BoardsRestored(boards),
-        EntriesDropped(dots) => Event::EntriesDropped(dots),
-        RefillRequestDated(device, wall_s) => Event::RefillRequestDated(device, wall_s),
-        JoinsDated { .. } | JoinsConfirmed(_) => return Ok(None),
-        StagedUnverified(boards) => Event::DefectStaged(Defect::Unverified, boards),
-        VisibleCutLowered(cut) => Event::VisibleCutLowered(cut),
-        CopiesAssigned(device, dots) => Event::CopiesAssigned(device, dots),
-        NamesShared(boards) => Event::NamesShared(boards),
-        TransferUnverified | RefillingTabletLearned(_) => return Ok(None),
-        CopyHolderRemoved(device) => Event::CopyHolderRemoved(device),
+        }
+        .into(),
+        TableExtended(extension) => PersistenceEvent::TableExtended(extension).into(),
+        BoardsHidden(boards) => ReplicaSetEvent::BoardsHidden(boards).into(),
+        GatewayBoardsChanged { join, leave } => ReplicaSetEvent::GatewayBoardsChanged { join, leave }.into(),
+        StoredUpstream(dots) => CustodyEvent::StoredUpstream(dots).into(),
+        StoreUpgraded => UpgradeEvent::ToFormat5.into(),
+        BoardsRestored(boards) => VisibilityEvent::BoardsRestored(boards).into(),
+        EntriesDropped(dots) => LogEvent::Dropped(dots).into(),
+        RefillRequestDated(device, wall_s) => RelayEvent::RefillRequestDated(device, wall_s).into(),
+        JoinsDated { .. } | JoinsConfirmed(_) => return Ok(()),
+        StagedUnverified(boards) => ReplacementEvent::DefectStaged(Defect::Unverified, boards).into(),
+        VisibleCutLowered(cut) => VisibilityEvent::CutLowered(cut).into(),
+        CopiesAssigned(device, dots) => CustodyEvent::CopiesAssigned(device, dots).into(),
+        NamesShared(boards) => DirectoryEvent::NamesShared(boards).into(),
+        TransferUnverified | RefillingTabletLearned(_) => return Ok(()),
+        CopyHolderRemoved(device) => CustodyEvent::CopyHolderRemoved(device).into(),
         RequestsReturned(_)
         | RequestsChecked(_)
         | VersionsOverwritten(_)
         | OverwritesChecked
         | RetriesMarked(_)
-        | RetryMarkersSearched => return Ok(None),
-        ForeignWritesLearned(writes) => Event::ForeignWritesLearned(writes),
-        FutureAgesRemoved { wall_s } => Event::FutureAgesRemoved { wall_s },
-        TransactionsRecovered(dots) => Event::TransactionsRecovered(dots),
-        RepairedCutLearned(_) => return Ok(None),
-        ArchiveTimeLearned { time_s, wall_s } => Event::ArchiveTimeLearned { time_s, wall_s },
-    }))
+        | RetryMarkersSearched => return Ok(()),
+        ForeignWritesLearned(writes) => RemoteEvent::ForeignWritesLearned(writes).into(),
+        FutureAgesRemoved { wall_s } => FreshnessEvent::FutureTimesRemoved { wall_s }.into(),
+        TransactionsRecovered(dots) => VisibilityEvent::TransactionsRecovered(dots).into(),
+        RepairedCutLearned(_) => return Ok(()),
+        ArchiveTimeLearned { time_s, wall_s } => {
+            RetentionEvent::ArchiveClockLearned { time_s, wall_s }.into()
+        }
+    };
+    events.push(event);
+    Ok(())
 }
 
-/// The board mirror's record to apply to `state` in place of the stored `bytes`, if any. Its decoder converts the ids of origins.
+/// The board mirror's record to apply in place of the stored `bytes`, if any. Its decoder converts the ids of snapshot cuts.
 pub(crate) fn convert_board_mirror_record<'a>(
     bytes: &'a [u8],
-    state: &mut State,
+    released: &mut ReleasedLabels,
 ) -> Result<Option<Record<'a>>, StoreError> {
     use store5::BoardMirrorRecord::*;
-    let released = &mut state.added.released_labels;
+
     Ok(Some(match postcard::from_bytes(bytes).map_err(describe_damage)? {
         End { device, dependencies, unforwarded, counters, content_hash } => Record::End(Box::new(Summary {
             saved_format: 5,
@@ -200,7 +211,7 @@ pub(crate) fn convert_board_mirror_record<'a>(
         LoweredDots(dots) => Record::LoweredDots(dots),
         Heads(board, heads) => Record::Heads(board, heads),
         Slot(board, bytes) => Record::Slot(board, bytes),
-        Origin(id, parts) => Record::Origin(id, Box::new((parts.0.into(), parts.1))),
+        Origin(id, parts) => Record::SnapshotCut(id, Box::new((parts.0.into(), parts.1))),
         Retained(board, piece) => {
             Record::Retained(board, piece.map(|piece| Piece::try_from(*piece)).transpose()?.map(Box::new))
         }
@@ -210,7 +221,7 @@ pub(crate) fn convert_board_mirror_record<'a>(
             return Ok(None);
         }
         Label(board, label) => {
-            released.set_label(board, label);
+            released.set_label(board, label.map(Into::into).unwrap_or_default());
             return Ok(None);
         }
         Notice(signed) => Record::Notice(signed.into()),
@@ -221,42 +232,43 @@ pub(crate) fn convert_board_mirror_record<'a>(
     }))
 }
 
-fn convert_snapshots(stored: store5::Snapshots, origin_ids: &mut OriginIds) -> Result<Snapshots, StoreError> {
-    let mut snapshots = Snapshots::default();
+fn convert_snapshots(
+    stored: store5::Snapshots,
+    image: &mut StateImage,
+    cut_ids: &mut SnapshotCutIds,
+) -> Result<(), StoreError> {
     for (stored_id, origin) in stored.origins {
-        origin_ids.insert_origin(stored_id, origin.into(), &mut snapshots);
+        cut_ids.insert_snapshot_cut(stored_id, origin.into(), &mut image.snapshot_cuts);
     }
     for (board, pieces) in stored.staged {
-        let pieces = pieces.into_iter().map(|piece| convert_piece(piece, &snapshots, origin_ids));
-        let pieces = pieces.collect::<Result<_, _>>()?;
-        snapshots.staged.insert(board, pieces);
+        let pieces = pieces.into_iter().map(|piece| convert_piece(piece, &image.snapshot_cuts, cut_ids));
+        image.staged.insert(board, pieces.collect::<Result<_, _>>()?);
     }
     for (board, piece) in stored.retained {
-        let piece = convert_piece(piece, &snapshots, origin_ids)?;
-        snapshots.retained.insert(board, piece);
+        image.retained.insert(board, convert_piece(piece, &image.snapshot_cuts, cut_ids)?);
     }
-    Ok(snapshots)
+    Ok(())
 }
 
 fn convert_piece(
     stored: store5::Piece,
-    snapshots: &Snapshots,
-    origin_ids: &mut OriginIds,
+    cuts: &OrdMap<u64, SnapshotCut>,
+    cut_ids: &mut SnapshotCutIds,
 ) -> Result<Piece, StoreError> {
-    Ok(Piece { origin_id: origin_ids.convert_id(stored.origin_id, snapshots)?, ..stored.try_into()? })
+    Ok(Piece { cut_id: cut_ids.convert_id(stored.origin_id, cuts)?, ..stored.try_into()? })
 }
 
-pub(super) fn compute_stored_id(origin: &Origin) -> u64 {
+pub(super) fn compute_stored_id(snapshot_cut: &SnapshotCut) -> u64 {
     let stored = store5::Origin {
         cut: Default::default(),
-        stamp: origin.stamp.0,
-        write_offs: origin.write_offs.clone(),
-        dependencies: origin.dependencies.clone(),
+        stamp: snapshot_cut.stamp.0,
+        write_offs: snapshot_cut.write_offs.clone(),
+        dependencies: snapshot_cut.dependencies.clone(),
     };
-    crate::serialization::compute_hash(&(origin.cut.compute_hash(), stored))
+    crate::types::serialization::compute_hash(&(snapshot_cut.cut.compute_hash(), stored))
 }
 
-impl From<store5::Origin> for Origin {
+impl From<store5::Origin> for SnapshotCut {
     fn from(stored: store5::Origin) -> Self {
         let store5::Origin { cut, stamp, write_offs, dependencies } = stored;
         Self { cut, stamp: Stamp(stamp), write_offs, dependencies }
@@ -267,21 +279,16 @@ impl TryFrom<store5::Piece> for Piece {
     type Error = StoreError;
 
     fn try_from(stored: store5::Piece) -> Result<Self, StoreError> {
-        let store5::Piece { origin_id, heads, start, end, slots } = stored;
+        let store5::Piece { origin_id: cut_id, heads, start, end, slots } = stored;
         let slots = BoardState::from_saved_bytes(&slots).map_err(describe_damage)?;
-        Ok(Self { origin_id, heads, start, end, slots })
+        Ok(Self { cut_id, heads, start, end, slots })
     }
 }
 
 impl From<store5::Counters> for Counters {
     fn from(stored: store5::Counters) -> Self {
-        Self {
-            clock: Clock { latest: Stamp::from_bits(stored.clock.latest) },
-            cursor: stored.cursor,
-            foreign_bytes: stored.foreign_bytes,
-            custody_bytes: stored.custody_bytes,
-            repair_count: stored.repair_count,
-        }
+        let clock = Clock { latest: Stamp::from_bits(stored.clock.latest) };
+        Self::new(clock, stored.cursor, [stored.foreign_bytes, stored.custody_bytes], stored.repair_count)
     }
 }
 
@@ -306,7 +313,7 @@ impl From<store5::StateTransfer> for StateTransfer {
             scope: stored.scope,
             summary: stored.summary.into(),
             write_off_digest: stored.write_off_digest,
-            age: stored.age.map(Age::from),
+            archive_time: stored.age.map(ArchiveTime::from),
             entry_count: stored.entry_count,
             difference: stored.difference,
             next: stored.next,
@@ -315,7 +322,7 @@ impl From<store5::StateTransfer> for StateTransfer {
     }
 }
 
-impl From<store5::Age> for Age {
+impl From<store5::Age> for ArchiveTime {
     fn from(stored: store5::Age) -> Self {
         Self {
             archive: stored.archive,
@@ -328,9 +335,15 @@ impl From<store5::Age> for Age {
 
 impl From<store5::StoredReport> for StoredReport {
     fn from(stored: store5::StoredReport) -> Self {
-        let store5::Report { device, contact_s, path, age, profile_hash } = stored.report;
+        let store5::Report { device, contact_s, path, age: archive_time, profile_hash } = stored.report;
         Self {
-            report: Report { device, contact_s, path, age: age.map(Age::from), profile_hash },
+            report: Report {
+                device,
+                contact_s,
+                path,
+                archive_time: archive_time.map(ArchiveTime::from),
+                profile_hash,
+            },
             profile: stored.profile,
             is_delivered: stored.is_delivered,
             archived_profile_hash: stored.archived_profile_hash,
@@ -366,6 +379,6 @@ impl From<store5::Flags> for Flags {
         let unverified =
             store5::Unverified { active, retained: stored.unverified_retained, ..Default::default() };
         let replacements = convert_marks(written_off, Default::default(), unverified);
-        Self { write_offs, board_sets: [hidden, unshared], replacements }
+        Self { write_offs, board_sets: [hidden, unshared], replacements, detached: Default::default() }
     }
 }

@@ -6,34 +6,77 @@
 
 mod convert3;
 mod convert5;
-mod future_stamps;
+mod cut_ids;
 mod labels;
-mod origin_ids;
 mod store3;
 mod store5;
 mod unverified_boards;
 
 pub(crate) use self::convert5::convert_board_mirror_record;
-pub(crate) use self::labels::ReleasedLabels;
-use self::origin_ids::OriginIds;
-pub(crate) use self::unverified_boards::mark_all_unverified;
+use self::cut_ids::SnapshotCutIds;
+pub(crate) use self::labels::convert_labels;
+
 use crate::dot_set::WriterTable;
 use crate::state::{
-    BoardSource, Counters, Event, PresentFormat, SavedBoard, State, StoredFormat, read_save_point, take_value,
+    BoardSource, Counters, Event, PresentFormat, Role, SavedBoard, Settings, SnapshotEvent, State,
+    StateImage, StoredFormat, read_save_point, take_value,
 };
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
-use crate::{BoardId, BoardSet};
+use crate::{BoardId, BoardSet, DeviceId};
+
+/// The last flushed state of `store`, whatever its format, or an empty state. It must be that of `device`.
+pub(crate) fn load_state(
+    (device, is_archive): (DeviceId, bool),
+    settings: Settings,
+    store: &impl Store,
+) -> Result<State, StoreError> {
+    let begin_run = |mut state: State| {
+        if (state.device(), state.role().is_archive()) != (device, is_archive) {
+            return Err(StoreError::Io(format!(
+                "the store belongs to device {} (is_archive {}), not {} (is_archive {is_archive})",
+                state.device().0,
+                state.role().is_archive(),
+                device.0
+            )));
+        }
+        state.begin_run(settings, store);
+        Ok(state)
+    };
+    if let Some(mut state) = PresentFormat.read_state(store)?.map(begin_run).transpose()? {
+        return state.replay_journal(&mut PresentFormat, &mut Format5::default(), store).map(|()| state);
+    }
+    let mut format = Format5::default();
+    if let Some(mut state) = format.read_state(store)?.map(begin_run).transpose()? {
+        return state.replay_journal(&mut format, &mut Format5::default(), store).map(|()| state);
+    }
+    let mut format = Format3::default();
+    let saved_state = format.read_state(store)?;
+    let (has_save_point, role) = (saved_state.is_some(), convert_role(is_archive, false));
+    let mut state = begin_run(
+        saved_state.unwrap_or_else(|| StateImage { device, role, ..StateImage::default() }.into()),
+    )?;
+    state.replay_first_journal(has_save_point, (&mut format, &mut Format5::default()), store)?;
+    Ok(state)
+}
+
+fn convert_role(is_archive: bool, is_gateway: bool) -> Role {
+    match (is_archive, is_gateway) {
+        (true, _) => Role::Archive,
+        (false, true) => Role::Gateway,
+        (false, false) => Role::Tablet,
+    }
+}
 
 /// The decoder of formats 4 and 5.
-pub(crate) struct Format5 {
+struct Format5 {
     /// Whether any part of the staged transfer comes from a device of release 0.4.0.
     is_transfer_unverified: bool,
-    origin_ids: OriginIds,
+    cut_ids: SnapshotCutIds,
 }
 
 impl Default for Format5 {
     fn default() -> Self {
-        Self { is_transfer_unverified: false, origin_ids: OriginIds::new(convert5::compute_stored_id) }
+        Self { is_transfer_unverified: false, cut_ids: SnapshotCutIds::new(convert5::compute_stored_id) }
     }
 }
 
@@ -44,7 +87,7 @@ impl StoredFormat for Format5 {
             let added = (!bytes.is_empty()).then(|| table.use_for_serde(|| take_value(&mut bytes)));
             let added: store5::AddedState = added.transpose()?.unwrap_or_default();
             self.is_transfer_unverified = added.unverified.has_transfer;
-            convert5::convert_state(stored, added, &mut self.origin_ids)
+            convert5::convert_state(stored, added, &mut self.cut_ids)
         })
     }
 
@@ -56,21 +99,26 @@ impl StoredFormat for Format5 {
         take_value::<store5::Counters>(record).map(Counters::from)
     }
 
-    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
-        let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
-        unverified_boards::track_transfer(&stored, &mut self.is_transfer_unverified, state);
-        convert5::convert_event(stored, state, &mut self.origin_ids)
+    fn take_events(&mut self, record: &mut &[u8], state: &mut State) -> Result<Vec<Event>, StoreError> {
+        let stored = state.persistence().writer_table().use_for_serde(|| take_value(record))?;
+        let mut events = Vec::from_iter(unverified_boards::track_transfer(
+            &stored,
+            &mut self.is_transfer_unverified,
+            state,
+        ));
+        convert5::convert_event(stored, state, &mut self.cut_ids, &mut events)?;
+        Ok(events)
     }
 }
 
 /// The decoder of formats 2 and 3.
-pub(crate) struct Format3 {
-    origin_ids: OriginIds,
+struct Format3 {
+    cut_ids: SnapshotCutIds,
 }
 
 impl Default for Format3 {
     fn default() -> Self {
-        Self { origin_ids: OriginIds::new(convert3::compute_stored_id) }
+        Self { cut_ids: SnapshotCutIds::new(convert3::compute_stored_id) }
     }
 }
 
@@ -82,9 +130,8 @@ impl StoredFormat for Format3 {
         let extensions = Vec::from_iter(WriterTable::EMPTY.find_extension(&{ visible }.0));
         let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
         let stored = table.use_for_serde(|| take_value(&mut &bytes[..]))?;
-        let mut state = convert3::convert_state(stored, &mut self.origin_ids)?;
-        state.volatile.writer_table = table;
-        state.volatile.unsaved_table_extensions = extensions.into();
+        let mut state = convert3::convert_state(stored, &mut self.cut_ids)?;
+        state.adopt_writer_table(table, extensions);
         Ok(Some(state))
     }
 
@@ -96,12 +143,10 @@ impl StoredFormat for Format3 {
         take_value::<store3::Counters>(record).map(Counters::from)
     }
 
-    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Option<Event>, StoreError> {
-        while let Some(extension) = state.find_table_extension() {
-            state.extend_writer_table(extension)?;
-        }
-        let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
-        convert3::convert_event(stored, state, &mut self.origin_ids).map(Some)
+    fn take_events(&mut self, record: &mut &[u8], state: &mut State) -> Result<Vec<Event>, StoreError> {
+        state.complete_writer_table()?;
+        let stored = state.persistence().writer_table().use_for_serde(|| take_value(record))?;
+        convert3::convert_event(stored, state, &mut self.cut_ids)
     }
 }
 
@@ -113,24 +158,14 @@ fn check_installed_boards(
     let get_source = |is_retained| if is_retained { BoardSource::Retained } else { BoardSource::Staged };
     match boards
         .iter()
-        .all(|&(board, is_retained)| is_retained || state.snapshots.get_staged(board).is_some())
+        .all(|&(board, is_retained)| is_retained || state.snapshots().get_staged(board).is_some())
     {
         true => Ok(boards.into_iter().map(|(board, is_retained)| (board, get_source(is_retained))).collect()),
-        false => Err(describe_damage("an installed snapshot has an unknown origin")),
+        false => Err(describe_damage("an installed snapshot has an unknown snapshot_cut")),
     }
 }
 
-/// The event in place of a piece whose origin is unknown. A peer sends the snapshot again.
+/// The event in place of a piece whose snapshot cut is unknown. A peer sends the snapshot again.
 fn drop_staged_snapshot(board: BoardId) -> Event {
-    Event::SnapshotsDropped { staged: BoardSet::from_iter([board]), retained: BoardSet::default() }
-}
-
-/// Completes `state` after the last event of format 2 or 3, since snapshots in the journal can show written-off entries.
-pub(crate) fn finish_conversion(state: &mut State) {
-    state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
-}
-
-/// Stages the removal of the rows of format 2 or 3 that the first save point of the present format does not replace.
-pub(crate) fn remove_released_rows(store: &mut impl Store) -> Result<(), StoreError> {
-    [Table::State, Table::Boards, Table::Baselines].into_iter().try_for_each(|table| store.clear_table(table))
+    SnapshotEvent::Dropped { staged: BoardSet::from_iter([board]), retained: BoardSet::default() }.into()
 }

@@ -12,8 +12,8 @@ use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
 use crate::codec::SlotPosition;
-use crate::coverage::Coverage;
 use crate::dot_set::TableExtension;
+use crate::state::Coverage;
 use crate::state::{CopyHolders, ForeignWrites, Lag, ProfileSummary, RefillRequest, RetentionClock};
 use crate::{BoardId, BoardSet, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, Scope};
 

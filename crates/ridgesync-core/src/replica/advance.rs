@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 use super::Replica;
 use crate::causality::Walker;
 use crate::delivery::Download;
-use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
+use crate::state::{JoinRequest, KnownCut, LoadedStep, RelayEvent, SnapshotEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Cut, Dot, DotSet, Time};
 
@@ -33,17 +33,19 @@ pub(super) struct Frontier {
 impl Frontier {
     /// The first known cut that adds to the cut `from`, and only entries that the active boards can show.
     fn find_joinable_cut<'a>(&mut self, state: &'a State, from: &Cut) -> Option<&'a Cut> {
-        let step_count = state.volatile.step_count;
+        let step_count = state.remote().step_count();
         let new_count = self.settled_step_count.map_or(usize::MAX, |settled| (step_count - settled) as usize);
         self.blocking_dots.retain(|&dot| {
             !(from.contains(dot)
-                || state.whole.contains(dot)
-                || state.coverage.covers_dot(&state.active, dot))
+                || state.whole().contains(dot)
+                || state.log().coverage().covers_dot(state.active(), dot))
         });
-        let joinable = LazyCell::new(|| state.find_joinable_dots(from, &state.find_covered(&state.active)));
+        let joinable = LazyCell::new(|| state.find_joinable_dots(from, &state.find_covered(state.active())));
         let mut is_settled = true;
-        for KnownCut { cut, .. } in &state.known_cuts[state.known_cuts.len().saturating_sub(new_count)..] {
-            if state.is_archive || self.blocking_dots.iter().any(|&dot| cut.contains(dot)) {
+        for KnownCut { cut, .. } in
+            &state.remote().cuts()[state.remote().cuts().len().saturating_sub(new_count)..]
+        {
+            if state.role().is_archive() || self.blocking_dots.iter().any(|&dot| cut.contains(dot)) {
                 is_settled = false;
             } else if !cut.is_subset(from) {
                 let Some(dot) = cut.difference(&joinable).last_dots().next() else { return Some(cut) };
@@ -63,7 +65,7 @@ impl<S: Store> Replica<S> {
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.wall_s = now.wall_s;
         self.run_staged(|replica| {
-            replica.state.volatile.wall_s = Some(now.wall_s);
+            replica.state.record_wall_time(now.wall_s);
             let has_worked = replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.replace_boards()?
@@ -93,27 +95,33 @@ impl<S: Store> Replica<S> {
             return Ok(true);
         }
         let mut loaded_step = self.frontier.loaded_step.take();
-        let previous = self.frontier.reachable.join(&state.visible);
+        let previous = self.frontier.reachable.join(state.visible());
         let known_cut = self.frontier.find_joinable_cut(state, &previous);
         let reachable = match known_cut {
             Some(cut) => previous.join(cut),
-            None => self.frontier.walker.walk(&self.store, &previous, &state.whole, WALK_LIMIT)?,
+            None => self.frontier.walker.walk(&self.store, &previous, state.whole(), WALK_LIMIT)?,
         };
-        let added = match state.is_archive {
+        let added = match state.role().is_archive() {
             true => reachable.clone(),
             false => {
                 // The entries of `previous` that are not visible have no slice on the active boards.
                 let (unchecked, mut touching) = (reachable.difference(&previous), Vec::new());
-                self.store.scan_dots(&unchecked.difference(&state.archived), &mut |entry| {
-                    touching.extend(state.volatile.active_filter.is_touched_by(entry).then_some(entry.dot));
+                self.store.scan_dots(&unchecked.difference(state.archived()), &mut |entry| {
+                    touching.extend(
+                        state.replica_set().active_filter().is_touched_by(entry).then_some(entry.dot),
+                    );
                 })?;
                 // The next commit must follow the own entries that a recovery or a peer has returned, on any board.
-                let own = state.select_own_dots(&reachable).difference(&state.visible);
-                let required = state.find_required_dots().union(&DotSet::from_prefixes(touching)).union(&own);
-                state.select_needed_cut(&self.store, &state.visible, &reachable, &required)?
+                let own = state.select_own_dots(&reachable).difference(state.visible());
+                let required = state
+                    .snapshot_needs()
+                    .find_required_dots()
+                    .union(&DotSet::from_prefixes(touching))
+                    .union(&own);
+                state.select_needed_cut(&self.store, state.visible(), &reachable, &required)?
             }
         }
-        .difference(&state.visible);
+        .difference(state.visible());
         self.births.translate_late_entries(state, &mut self.store, &added)?;
         if known_cut.is_some() && loaded_step.is_none() {
             let step = loaded_step.insert(Box::new(state.read_step(&added, &self.store)?));
@@ -123,10 +131,10 @@ impl<S: Store> Replica<S> {
             }
         }
         let has_worked = reachable != previous || !added.is_empty();
-        self.state.volatile.walked_cut = reachable.clone();
+        self.state.record_walk(reachable.clone());
         self.frontier.reachable = reachable;
         if !added.is_empty() {
-            self.record(Event::Advanced(added, loaded_step))?;
+            self.record(VisibilityEvent::Advanced(added, loaded_step))?;
         }
         Ok(has_worked)
     }
@@ -134,50 +142,57 @@ impl<S: Store> Replica<S> {
     /// Activates joining boards at the visible cut.
     fn install_snapshots(&mut self, now: Time) -> Result<bool, StoreError> {
         let state = &self.state;
-        if state.is_archive {
-            let unseen = state.directory.difference(&state.active);
+        if state.role().is_archive() {
+            let unseen = state.directory().boards().difference(state.active());
             return if unseen.is_empty() {
                 Ok(false)
             } else {
-                self.record(Event::BoardsCreated(unseen)).map(|()| true)
+                self.record(VisibilityEvent::BoardsCreated(unseen)).map(|()| true)
             };
         }
         if self.join_at_lower_cut()? || self.join_created_boards()? {
             return Ok(true);
         }
         let state = &self.state;
-        let joinable = state.joining.difference(&state.select_withheld_boards(&state.joining));
+        let joinable =
+            state.joining().difference(&state.replacements().select_withheld_boards(state.joining()));
         if joinable.is_empty() {
             return Ok(false);
         }
-        let boards = state.choose_snapshots(&joinable, &state.visible);
+        let boards = state.snapshot_needs().choose_snapshots(&joinable, state.visible());
         // The steps that have been requested do not cover these boards, so an activation would hold them all back. Without
         // any, the rest of a response can still bring a snapshot that needs no later cut.
         let awaited = if boards.is_empty() { Download::Other } else { Download::ActiveBoards };
         let is_released = self.downloads.has_served_join && !boards.is_empty();
         if (self.downloads.is_open(awaited, now) && !is_released)
-            || self.frontier.find_joinable_cut(state, &self.frontier.reachable.join(&state.visible)).is_some()
+            || self
+                .frontier
+                .find_joinable_cut(state, &self.frontier.reachable.join(state.visible()))
+                .is_some()
         {
             Ok(false)
         } else if boards.is_empty() {
             self.learn_snapshot_cut()
         } else {
-            self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
+            self.record(VisibilityEvent::Installed { boards, added: DotSet::new() }).map(|()| true)
         }
     }
 
     /// Keeps this device's join request equal to the snapshots that it needs.
     fn publish_join_request(&mut self, now: Time) -> Result<(), StoreError> {
         let state = &self.state;
-        let published = state.neighborhood.requests.get(&state.device);
+        let published = state.relay().neighborhood().requests.get(&state.device());
         // A gateway passes on the requests of its tablets.
         let (mut boards, mut snapshot_boards) = (BoardSet::default(), BoardSet::default());
-        if !state.is_gateway() && !state.is_archive {
-            (boards, snapshot_boards) = (state.list_needed_snapshots(), state.find_lacking_snapshots());
-            let defective = state.select_relayed_replacements();
+        if !state.role().is_gateway() && !state.role().is_archive() {
+            (boards, snapshot_boards) = (
+                state.snapshot_needs().list_needed_snapshots(),
+                state.snapshot_needs().find_lacking_snapshots(),
+            );
+            let defective = state.snapshot_needs().select_relayed_replacements();
             (boards, snapshot_boards) = (boards.union(&defective), snapshot_boards.union(&defective));
-            if state.lag.needs_history {
-                boards = boards.union(&state.active);
+            if state.freshness().lag().needs_history {
+                boards = boards.union(state.active());
             }
         }
         let is_published = published.map_or(boards.is_empty(), |(request, wall_s)| {
@@ -192,48 +207,57 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let request = JoinRequest {
-            device: state.device,
+            device: state.device(),
             // A request is no write, so a wrong wall clock must not advance the logical clock through it.
-            version: state.added.join_request_version.max(state.counters.clock.latest).follow_at(now.wall_s),
+            version: state
+                .relay()
+                .join_request_version()
+                .max(state.counters().latest_stamp())
+                .follow_at(now.wall_s),
             boards,
             hop_count: 0,
             snapshot_boards,
         };
-        self.record(Event::JoinRequested { request, wall_s: now.wall_s })
+        self.record(RelayEvent::JoinRequested { request, wall_s: now.wall_s })
     }
 
     /// Drops staged snapshots that nobody is known to need or that exceed the budget, and retained ones that an archive covers.
     fn drop_unneeded_snapshots(&mut self, wall_s: u64) -> Result<(), StoreError> {
-        let (state, snapshots) = (&self.state, &self.state.snapshots);
-        if snapshots.origins.is_empty() {
+        let (state, snapshots) = (&self.state, self.state.snapshots());
+        if snapshots.cuts().is_empty() {
             return Ok(());
         }
-        let carried =
-            state.neighborhood.collect_requested_boards().union(&state.collect_fallback_boards(state.device));
-        let carried = carried.difference(&state.active).difference(&state.select_excess_boards());
-        let staged =
-            snapshots.get_staged_boards().difference(&carried).difference(&state.list_needed_snapshots());
-        let staged = staged.difference(&state.list_replacements());
+        let carried = state
+            .relay()
+            .neighborhood()
+            .collect_requested_boards()
+            .union(&state.snapshot_needs().collect_fallback_boards(state.device()));
+        let carried = carried.difference(state.active()).difference(&state.budget().select_excess_boards());
+        let staged = snapshots
+            .get_staged_boards()
+            .difference(&carried)
+            .difference(&state.snapshot_needs().list_needed_snapshots());
+        let staged = staged.difference(&state.snapshot_needs().list_replacements());
         // The heads of an empty board are in every cut, though no archive may know of the board.
-        let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
+        let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(state.archived());
         // An archive creates an empty board from its name, which has had a retention period to spread.
         let is_aged = |cut: &Cut| {
             Some(state.find_aged_cut(wall_s)).is_some_and(|aged| !aged.is_empty() && cut.is_subset(&aged))
         };
         let retained: BoardSet = snapshots
-            .retained
+            .retained()
             .iter()
             .filter(|(_, piece)| {
                 is_archived(&piece.heads) || (piece.heads.is_empty() && is_aged(snapshots.get_cut(piece)))
             })
             .map(|(board, _)| *board)
             .collect();
-        let retained = retained.difference(&state.joining);
+        let retained = retained.difference(state.joining());
         if staged.is_empty() && retained.is_empty() {
             Ok(())
         } else {
             self.measured_update_count = None;
-            self.record(Event::SnapshotsDropped { staged, retained })?;
+            self.record(SnapshotEvent::Dropped { staged, retained })?;
             self.measure_cached_boards();
             Ok(())
         }

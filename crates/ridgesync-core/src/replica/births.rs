@@ -5,7 +5,7 @@ use std::cell::LazyCell;
 
 use super::Replica;
 use crate::items::{ProvisionalSlots, SliceOperation, Translator, WriteOffs, parse_slice};
-use crate::state::{BoardSource, Defect, Event, State};
+use crate::state::{BoardSource, Defect, ReplacementEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -42,10 +42,10 @@ impl BirthProgress {
         added: &DotSet,
     ) -> Result<(), StoreError> {
         // Damaged entries can return untranslated.
-        self.translator.take_if(|_| !state.visible.is_subset(&state.whole));
+        self.translator.take_if(|_| !state.visible().is_subset(state.whole()));
         match self.translator.as_mut().filter(|_| !added.is_empty()) {
             Some(translator) => {
-                translate_entries(translator, state, store, &state.visible.union(added)).map(drop)
+                translate_entries(translator, state, store, &state.visible().union(added)).map(drop)
             }
             None => Ok(()),
         }
@@ -58,11 +58,11 @@ impl BirthProgress {
 
     /// Notes the entries that the installation of `sources` will replay on their snapshots.
     pub fn record_installation(&mut self, state: &State, sources: &[(BoardId, BoardSource)]) {
-        let snapshots = &state.snapshots;
+        let snapshots = state.snapshots();
         let select_boards = |kind| sources.iter().filter(move |(_, source)| *source == kind);
         let staged = select_boards(BoardSource::Staged).map(|(board, _)| *board).collect();
         let retained = select_boards(BoardSource::Retained)
-            .map(|(board, _)| snapshots.get_cut(&snapshots.retained[board]));
+            .map(|(board, _)| snapshots.get_cut(&snapshots.retained()[board]));
         let empty = select_boards(BoardSource::Log).next().map(|_| Cut::new());
         for cut in snapshots.list_staged_cuts(&staged).chain(retained).chain(&empty) {
             self.replayed_cut = Some(self.replayed_cut.as_ref().unwrap_or(cut).meet(cut));
@@ -88,35 +88,35 @@ impl<S: Store> Replica<S> {
         }
         let (state, wall_s) = (&self.state, self.wall_s);
         let is_deferred =
-            self.births.is_deferred(&mut self.store, wall_s, state.volatile.tuning.translation_retry_s);
-        if !(is_deferred || self.is_fork) && state.visible.is_subset(&state.whole) {
+            self.births.is_deferred(&mut self.store, wall_s, state.settings().tuning.translation_retry_s);
+        if !(is_deferred || self.is_fork) && state.visible().is_subset(state.whole()) {
             return self.translate_log();
         }
         loop {
-            let relabelings = self.births.slots.list_relabelings(&self.state.boards);
+            let relabelings = self.births.slots.list_relabelings(self.state.boards());
             if relabelings.is_empty() {
                 return Ok(());
             }
-            self.record(Event::SlotsRelabeled(relabelings))?;
+            self.record(VisibilityEvent::SlotsRelabeled(relabelings))?;
         }
     }
 
     /// Marks the boards that have gained a provisional slot. Returns whether any board has that mark.
     pub(super) fn mark_provisional_boards(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
-        let (boards, supplies) = self.births.slots.find_changes(&state.boards);
-        let searched = self.births.searched_cut.replace(state.visible.clone());
+        let (boards, supplies) = self.births.slots.find_changes(state.boards());
+        let searched = self.births.searched_cut.replace(state.visible().clone());
         let replayed_cut = self.births.replayed_cut.take();
         let mut boards = Vec::from_iter(boards.iter());
-        if state.needs_upgrade() {
+        if state.persistence().needs_upgrade() {
             boards.extend(state.find_untranslated_boards().iter());
         } else if !supplies.is_empty() && self.births.translator.is_none() {
-            let searched = searched.as_ref().unwrap_or(&self.flushed.0.visible);
+            let searched = searched.as_ref().unwrap_or(self.flushed.0.visible());
             let mut dots =
-                state.visible.difference(&searched.meet(replayed_cut.as_ref().unwrap_or(searched)));
-            if !state.visible.is_subset(&state.whole) {
+                state.visible().difference(&searched.meet(replayed_cut.as_ref().unwrap_or(searched)));
+            if !state.visible().is_subset(state.whole()) {
                 // These are replayed on the snapshot of a join.
-                dots.insert_all(&state.visible.difference(&state.archived));
+                dots.insert_all(&state.visible().difference(state.archived()));
             }
             self.store.scan_dots(&dots, &mut |entry| {
                 for (board, slice) in entry.slices() {
@@ -130,10 +130,10 @@ impl<S: Store> Replica<S> {
             })?;
         }
         let boards = BoardSet::from_iter(boards);
-        if !boards.is_subset(self.state.replacements.get_boards(Defect::ProvisionalIds)) {
-            self.record(Event::DefectFound(Defect::ProvisionalIds, boards))?;
+        if !boards.is_subset(self.state.replacements().get_boards(Defect::ProvisionalIds)) {
+            self.record(ReplacementEvent::DefectFound(Defect::ProvisionalIds, boards))?;
         }
-        Ok(!self.state.replacements.get_boards(Defect::ProvisionalIds).is_empty())
+        Ok(!self.state.replacements().get_boards(Defect::ProvisionalIds).is_empty())
     }
 
     /// Whether the provisional boards among `sources` must wait for later snapshots, since an untranslated repair would be
@@ -146,13 +146,13 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         let staged = sources.iter().filter(|(_, source)| *source == BoardSource::Staged);
         let boards = BoardSet::from_iter(staged.map(|(board, _)| *board))
-            .intersection(state.replacements.get_boards(Defect::ProvisionalIds));
+            .intersection(state.replacements().get_boards(Defect::ProvisionalIds));
         if boards.is_empty() {
             return Ok(false);
         }
         let (mut untranslated, mut repairs) = (Vec::new(), Vec::new());
-        for (cut, boards) in state.snapshots.group_by_cut(&boards) {
-            self.store.scan_dots(&state.visible.difference(cut), &mut |entry| {
+        for (cut, boards) in state.snapshots().group_by_cut(&boards) {
+            self.store.scan_dots(&state.visible().difference(cut), &mut |entry| {
                 let slices = entry.slices().filter(|(board, _)| boards.contains(*board));
                 for operation in slices.flat_map(|(_, slice)| parse_slice(slice)) {
                     if operation.may_need_translation() {
@@ -175,14 +175,14 @@ impl<S: Store> Replica<S> {
     fn translate_log(&mut self) -> Result<(), StoreError> {
         self.births.is_staged = true;
         let (state, mut translator) = (&self.state, Translator::default());
-        let changed = translate_entries(&mut translator, state, &mut self.store, &state.visible)?
-            .intersection(&state.active);
+        let changed = translate_entries(&mut translator, state, &mut self.store, state.visible())?
+            .intersection(state.active());
         let boards = changed.union(&BoardSet::union_all(self.state.list_replacement_groups()));
         let boards = boards.iter().map(|board| (board, BoardSource::Log)).collect();
-        self.record(Event::Installed { boards, added: DotSet::new() })?;
-        self.births.slots.find_changes(&self.state.boards);
+        self.record(VisibilityEvent::Installed { boards, added: DotSet::new() })?;
+        self.births.slots.find_changes(self.state.boards());
         self.births.replayed_cut = None;
-        self.births.translator = self.state.is_archive.then_some(translator);
+        self.births.translator = self.state.role().is_archive().then_some(translator);
         // The entries have other lengths, and the journal refers to their former slices.
         self.finish_removal()
     }
@@ -194,8 +194,10 @@ fn translate_entries(
     store: &mut impl Store,
     cut: &DotSet,
 ) -> Result<BoardSet, StoreError> {
-    let reissued_dots = LazyCell::new(|| state.compute_reissued_dots());
-    let write_offs =
-        WriteOffs { dots: &state.applied_write_offs, get_reissue: &|dot| reissued_dots.get_dot(dot) };
+    let reissued_dots = LazyCell::new(|| state.notices().compute_reissued_dots());
+    let write_offs = WriteOffs {
+        dots: state.notices().applied_write_offs(),
+        get_reissue: &|dot| reissued_dots.get_dot(dot),
+    };
     translator.translate_entries(store, cut, write_offs)
 }

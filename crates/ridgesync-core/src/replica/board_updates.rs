@@ -68,7 +68,7 @@ impl<S: Store> Replica<S> {
             let active_count = acceptances.keys().filter(|&&board| state.get_board(board).is_ok()).count();
             check_limit("board count", active_count, MAX_BOARD_COUNT)?;
             let build_slice = |(board, acceptances): (BoardId, Vec<_>)| {
-                let slots = state.boards.get(&board).cloned().unwrap_or_default();
+                let slots = state.boards().get(&board).cloned().unwrap_or_default();
                 (board, build_acceptance(&slots, &acceptances, stamp, now.wall_s))
             };
             let slices: Vec<_> = acceptances.into_iter().map(build_slice).collect();
@@ -83,10 +83,10 @@ impl<S: Store> Replica<S> {
         let changed =
             self.changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
         for board in changed.copied().collect::<Vec<_>>() {
-            let Some(slots) = self.state.boards.get(&board) else { continue };
+            let Some(slots) = self.state.boards().get(&board) else { continue };
             // A state transfer brings updates without their entries.
             let label = Label::from_board(slots);
-            if !label.updates.is_empty() && !self.state.shows_written_off() {
+            if !label.updates.is_empty() && !self.state.replacements().shows_written_off() {
                 self.learn_labels([(board, label)])?;
             }
             self.update_closing(board, None)?;

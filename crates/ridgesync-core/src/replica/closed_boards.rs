@@ -3,7 +3,7 @@
 use super::Replica;
 use crate::delivery::Download;
 use crate::items::BoardUpdate;
-use crate::state::{Closing, Event, KeepRule};
+use crate::state::{Closing, KeepRule, ReplicaSetEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Time};
 
@@ -12,7 +12,7 @@ impl<S: Store> Replica<S> {
     /// a join, it keeps a board that it lists as closed at the join, or that is closed when it is first shown.
     pub fn set_keep_closed(&mut self, boards: &[BoardId], keep_closed: bool) -> Result<(), StoreError> {
         let rule = if keep_closed { KeepRule::Always } else { KeepRule::Never };
-        let replica_set = self.state.active.union(&self.state.joining).difference(&self.state.hidden);
+        let replica_set = self.state.active().union(self.state.joining()).difference(self.state.hidden());
         let mut boards = boards.iter().filter(|board| replica_set.contains(**board));
         self.run_staged(|replica| boards.try_for_each(|&board| replica.update_closing(board, Some(rule))))
     }
@@ -23,38 +23,43 @@ impl<S: Store> Replica<S> {
         board: BoardId,
         new_rule: Option<KeepRule>,
     ) -> Result<(), StoreError> {
-        let earlier = self.state.closings.get_closing(board);
+        let earlier = self.state.replica_set().closings().get_closing(board);
         let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
-        if let Some(slots) = self.state.boards.get(&board) {
-            let was_open = self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
+        if let Some(slots) = self.state.boards().get(&board) {
+            let was_open = self.flushed.0.boards().get(&board).is_some_and(|earlier| !earlier.is_closed());
             closing = closing.follow_board(slots, was_open);
         }
-        if closing == earlier { Ok(()) } else { self.record(Event::ClosingChanged(board, closing)) }
+        if closing == earlier { Ok(()) } else { self.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
     }
 
     /// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a
     /// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether
     /// it left any.
     pub(super) fn leave_closed_boards(&mut self, now: Time) -> Result<bool, StoreError> {
-        if self.state.is_archive {
+        if self.state.role().is_archive() {
             return Ok(false);
         }
         self.apply_board_updates()?;
         let state = &self.state;
-        if state.closings.list_leaving_boards().next().is_none()
+        if state.replica_set().closings().list_leaving_boards().next().is_none()
             || state.lacks_archived_entries()
-            || !state.select_withheld_boards(&state.closings.list_leaving_boards().collect()).is_empty()
+            || !state
+                .replacements()
+                .select_withheld_boards(&state.replica_set().closings().list_leaving_boards().collect())
+                .is_empty()
             || self.downloads.is_open(Download::Other, now)
         {
             return Ok(false);
         }
         // A pinned entry came from an archive, and this device keeps its copy after leaving the board.
-        let confirmed = state.archived.union(&state.pinned_dots);
-        let is_confirmed =
-            |board: &BoardId| state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&confirmed));
-        let mut leave: Vec<BoardId> = state.closings.list_leaving_boards().filter(is_confirmed).collect();
+        let confirmed = state.archived().union(state.custody().pinned_dots());
+        let is_confirmed = |board: &BoardId| {
+            state.visibility().board_heads().get(board).is_some_and(|heads| heads.is_subset(&confirmed))
+        };
+        let mut leave: Vec<BoardId> =
+            state.replica_set().closings().list_leaving_boards().filter(is_confirmed).collect();
         if !leave.is_empty() {
-            self.store.scan_dots(&state.whole.difference(&state.visible), &mut |entry| {
+            self.store.scan_dots(&state.whole().difference(state.visible()), &mut |entry| {
                 for (board, slice) in entry.slices() {
                     if BoardUpdate::from_slice(slice, entry.stamp)
                         .is_some_and(|(_, update)| update.closed == Some(false))
@@ -69,6 +74,6 @@ impl<S: Store> Replica<S> {
         }
         let leave = BoardSet::from_iter(leave);
         self.repair_boards(&leave)?;
-        self.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave }).map(|()| true)
+        self.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave }).map(|()| true)
     }
 }

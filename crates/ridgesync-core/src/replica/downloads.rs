@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::Replica;
 use crate::codec::{DifferencePiece, SlotPosition};
 use crate::delivery::Download;
-use crate::state::{Event, PreparedBoards};
+use crate::state::{PreparedBoards, TransferEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Cut, DeviceId, Time};
 
@@ -101,7 +101,7 @@ impl<S: Store> Replica<S> {
         start: &SlotPosition,
         piece: DifferencePiece,
     ) -> Result<(), StoreError> {
-        let Some(transfer) = self.state.transfer.as_ref() else { return Ok(()) };
+        let Some(transfer) = self.state.transfers().staged() else { return Ok(()) };
         let is_in_range = |(board, _): &(_, _)| *board >= start.board && transfer.scope.contains(*board);
         if transfer.next.as_ref() != Some(start)
             || transfer.compute_id() != transfer_id
@@ -109,19 +109,23 @@ impl<S: Store> Replica<S> {
         {
             return Ok(());
         }
-        self.record(Event::TransferExtended(piece.difference, piece.next))
+        self.record(TransferEvent::Extended(piece.difference, piece.next))
     }
 
     /// Does one unit of work on the staged transfer, and returns whether there was any.
     pub(super) fn advance_transfer(&mut self) -> Result<bool, StoreError> {
-        let Some(transfer) = self.state.transfer.clone() else { return Ok(false) };
+        let Some(transfer) = self.state.transfers().staged().cloned() else { return Ok(false) };
         let id = transfer.compute_id();
         if self.downloads.prepared.1 != id {
             self.downloads.prepared = (PreparedBoards::default(), id);
         }
-        let (visible, active) = (self.state.visible.clone(), self.state.active.clone());
-        let checked =
-            CheckedTransfer { id, visible, active, write_off_digest: self.state.compute_write_off_digest() };
+        let (visible, active) = (self.state.visible().clone(), self.state.active().clone());
+        let checked = CheckedTransfer {
+            id,
+            visible,
+            active,
+            write_off_digest: self.state.notices().compute_write_off_digest(),
+        };
         let is_checked = self.downloads.checked.take().as_ref() == Some(&checked);
         let mut is_applicable = is_checked || self.state.can_apply_transfer(&transfer, &self.store)?;
         if is_applicable {
@@ -134,7 +138,7 @@ impl<S: Store> Replica<S> {
             is_applicable = !is_checked || self.state.can_apply_transfer(&transfer, &self.store)?;
         }
         let (prepared, _) = std::mem::take(&mut self.downloads.prepared);
-        let event = if is_applicable { Event::TransferApplied(prepared) } else { Event::TransferDropped };
+        let event = if is_applicable { TransferEvent::Applied(prepared) } else { TransferEvent::Dropped };
         self.record(event).map(|()| true)
     }
 }
@@ -143,7 +147,7 @@ impl<S: Store> Replica<S> {
 mod tests {
     use super::*;
     use crate::local::apply_deliveries;
-    use crate::state::{Origin, Piece, StagingOptions};
+    use crate::state::{Piece, SnapshotCut, StagingOptions};
     use crate::{BoardId, Delivery, MemoryStore, ReplicaConfig};
 
     #[test]
@@ -152,13 +156,13 @@ mod tests {
         let mut replica =
             Replica::open(ReplicaConfig::new(DeviceId(1), false, 1), MemoryStore::new()).unwrap();
         replica.change_replica_set(&[board], &[]).unwrap();
-        let piece = Piece { origin_id: Origin::default().compute_id(), ..Piece::default() };
+        let piece = Piece { cut_id: SnapshotCut::default().compute_id(), ..Piece::default() };
         let snapshot =
-            Delivery::Snapshots(Origin::default(), vec![(board, piece)], StagingOptions::default());
+            Delivery::Snapshots(SnapshotCut::default(), vec![(board, piece)], StagingOptions::default());
         let catch_up = Delivery::Download(DeviceId(0), Download::ActiveBoards);
         apply_deliveries(&mut replica, vec![catch_up.clone(), snapshot], now).unwrap();
-        assert!(!replica.state.active.contains(board));
+        assert!(!replica.state.active().contains(board));
         apply_deliveries(&mut replica, vec![Delivery::JoinServed, catch_up], now).unwrap();
-        assert!(replica.state.active.contains(board));
+        assert!(replica.state.active().contains(board));
     }
 }

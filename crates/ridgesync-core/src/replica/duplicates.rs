@@ -11,9 +11,9 @@ use crate::duplicates::{
     RequestCopy, WRITE_BACK_HASH, add_correction, is_same_request, list_correction_hashes,
 };
 use crate::items::find_wall_s;
-use crate::serialization::serialize;
-use crate::state::Event;
+use crate::state::{LogEvent, NoticeEvent};
 use crate::store::{Store, StoreError, Table, describe_damage};
+use crate::types::serialization::serialize;
 use crate::{Dot, DotSet, Entry, EntryRef, Notice};
 
 /// The most entries that one call reads to index them, or to find out whether one copy follows another.
@@ -32,7 +32,7 @@ impl<S: Store> Replica<S> {
             let device = entry.dot.writer.device();
             if hash == WRITE_BACK_HASH {
                 self.index_entry(WRITE_BACK_KEY, entry)?;
-            } else if device == self.state.device || self.state.keeps_whole_log() {
+            } else if device == self.state.device() || self.state.keeps_whole_log() {
                 let key = [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat();
                 let others = self.index_entry(&key, entry)?;
                 if !others.is_empty() {
@@ -41,14 +41,15 @@ impl<S: Store> Replica<S> {
             }
         }
         if has_correction {
-            groups.extend(self.state.notices.keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
+            groups
+                .extend(self.state.notices().all().keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
         }
         self.record_notices(self.build_notices(groups, retries)?).map(drop)
     }
 
     /// Indexes some of the entries that an earlier release has stored. Returns whether there were any.
     pub(super) fn index_released_entries(&mut self) -> Result<bool, StoreError> {
-        let unindexed = &self.state.added.unindexed_requests;
+        let unindexed = self.state.log().unindexed_requests();
         let Some(ranges) = unindexed.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next() else {
             return Ok(false);
         };
@@ -57,7 +58,7 @@ impl<S: Store> Replica<S> {
             entries.extend(entry.request_hash().map(|_| entry.to_entry()))
         })?;
         self.find_duplicates(&entries)?;
-        self.record(Event::RequestsIndexed(ranges.into_iter().collect())).map(|()| true)
+        self.record(LogEvent::RequestsIndexed(ranges.into_iter().collect())).map(|()| true)
     }
 
     /// Records a peer's new `notices` of repeated requests. The log can have corrections that the peer lacked.
@@ -69,11 +70,11 @@ impl<S: Store> Replica<S> {
 
     /// Returns whether any is new.
     pub(super) fn record_notices(&mut self, mut notices: BTreeSet<Notice>) -> Result<bool, StoreError> {
-        notices.retain(|notice| !self.state.notices.contains_key(notice));
+        notices.retain(|notice| !self.state.notices().all().contains_key(notice));
         if notices.is_empty() {
             Ok(false)
         } else {
-            self.record(Event::DuplicatesLearned(notices.into_iter().collect())).map(|()| true)
+            self.record(NoticeEvent::DuplicatesLearned(notices.into_iter().collect())).map(|()| true)
         }
     }
 
@@ -104,10 +105,10 @@ impl<S: Store> Replica<S> {
             groups.iter().flat_map(|copies| list_correction_hashes(copies)).map(|hash| hash.0),
         );
         let authors = BTreeSet::from_iter(groups.iter().flatten().map(|copy| copy.get_dot().writer.device()));
-        let authored = self.state.whole.filter_devices(|device| authors.contains(&device));
+        let authored = self.state.whole().filter_devices(|device| authors.contains(&device));
         let write_backs = DotSet::from_iter(self.read_indexed_dots(WRITE_BACK_KEY)?);
         self.store.scan_dots(
-            &authored.union(&write_backs.intersection(&self.state.whole)),
+            &authored.union(&write_backs.intersection(self.state.whole())),
             &mut |entry| {
                 corrections.extend(
                     entry.request_hash().filter(|hash| hashes.contains(&hash.0)).map(|_| entry.to_entry()),

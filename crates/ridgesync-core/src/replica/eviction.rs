@@ -4,17 +4,14 @@
 use std::ops::RangeBounds;
 
 use super::{Frontier, Replica};
-use crate::board_set::Scope;
-use crate::peer_cache::CacheKey;
-use crate::state::{Age, Event};
+use crate::state::{ArchiveTime, LogEvent, RelayEvent, RemoteEvent, RetentionEvent};
+use crate::store::peer_cache::CacheKey;
 use crate::store::{Store, StoreError, Table};
+use crate::types::board_set::Scope;
 use crate::{BoardSet, Delivery, Dot, DotSet, Stamp, Time};
 
 /// A peer's cached values are kept this long after the last meeting.
 const CACHE_LIFETIME_S: u64 = 14 * 86_400;
-
-/// A state transfer is kept this long after it was made, for the tablets of the crew that come a little later.
-const APPLIED_TRANSFER_LIFETIME_S: u64 = 600;
 
 impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
@@ -23,8 +20,8 @@ impl<S: Store> Replica<S> {
             let wall_s = now.wall_s;
             replica.maintain_refill_requests(replica.state.get_expiry_clock_s(wall_s))?;
             replica.update_retention_checkpoints(wall_s)?;
-            if replica.state.neighborhood.is_expiry_due(wall_s) {
-                replica.record(Event::NeighborhoodExpired { wall_s })?;
+            if replica.state.relay().neighborhood().is_expiry_due(wall_s) {
+                replica.record(RelayEvent::NeighborhoodExpired { wall_s })?;
             }
             let cutoff_s = wall_s.saturating_sub(CACHE_LIFETIME_S);
             replica.remove_cached_values(replica.cache_cutoff_s..cutoff_s)?;
@@ -32,7 +29,7 @@ impl<S: Store> Replica<S> {
             replica.enforce_relay_budget()?;
             replica.make_room_for_history(wall_s)?;
             replica.limit_backlog(now)?;
-            replica.release_transient_state(wall_s);
+            replica.release_transient_state(wall_s)?;
             while replica.repair_slots(now)? {}
             replica.expire_some_slots(now)?;
             if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
@@ -40,14 +37,18 @@ impl<S: Store> Replica<S> {
     }
 
     /// Records the archive time of `delivery`, if it changes the dates of history.
-    pub(super) fn learn_archive_time(&mut self, delivery: &Delivery, wall_s: u64) -> Result<(), StoreError> {
-        let age = match delivery {
-            Delivery::Age(age, _) => Some(*age),
-            Delivery::TransferStarted(transfer) => transfer.age,
+    pub(super) fn learn_archive_clock(&mut self, delivery: &Delivery, wall_s: u64) -> Result<(), StoreError> {
+        let archive_time = match delivery {
+            Delivery::ArchiveTime(archive_time, _) => Some(*archive_time),
+            Delivery::TransferStarted(transfer) => transfer.archive_time,
             _ => None,
         };
-        match age.filter(|age| self.state.accepts_archive_time(age.time_s, wall_s, self.config.retention_s)) {
-            Some(Age { time_s, .. }) => self.record(Event::ArchiveTimeLearned { time_s, wall_s }),
+        match archive_time.filter(|archive_time| {
+            self.state.accepts_archive_clock(archive_time.time_s, wall_s, self.config.retention_s)
+        }) {
+            Some(ArchiveTime { time_s, .. }) => {
+                self.record(RetentionEvent::ArchiveClockLearned { time_s, wall_s })
+            }
             None => Ok(()),
         }
     }
@@ -63,7 +64,7 @@ impl<S: Store> Replica<S> {
     /// Drops a tablet's cached values and all relay data that custody allows, to make room on a full disk.
     pub fn release_space(&mut self) -> Result<(), StoreError> {
         self.run_staged(|replica| {
-            if replica.state.is_archive {
+            if replica.state.role().is_archive() {
                 return Ok(());
             }
             replica.remove_cached_values(..)?;
@@ -73,12 +74,13 @@ impl<S: Store> Replica<S> {
     }
 
     /// Frees what only the sessions of the last minutes needed.
-    fn release_transient_state(&mut self, wall_s: u64) {
-        let state = &mut self.state;
-        let is_old = |age: Age| age.time_s.abs_diff(wall_s) >= APPLIED_TRANSFER_LIFETIME_S;
-        state.volatile.applied_transfer.take_if(|transfer| transfer.age.is_none_or(is_old));
+    fn release_transient_state(&mut self, wall_s: u64) -> Result<(), StoreError> {
+        self.state.expire_applied_transfer(wall_s);
         self.measured_update_count = None;
-        state.known_dots = state.known_dots.difference(&state.archived);
+        if self.state.remote().dots().intersection(self.state.archived()).is_empty() {
+            return Ok(());
+        }
+        self.record(RemoteEvent::ArchivedDotsRemoved)
     }
 
     /// Evicts the history that exceeds the budget. If entries on their way to an archive need more than the reserve,
@@ -94,16 +96,19 @@ impl<S: Store> Replica<S> {
 
     /// Measures the entries that are on their way to an archive again, while they lower that limit.
     pub(super) fn recount_undelivered_bytes(&mut self) -> Result<(), StoreError> {
-        if self.state.volatile.undelivered_bytes > self.state.get_relay_reserve_bytes() {
+        if self.state.relay().undelivered_bytes() > self.state.budget().get_relay_reserve_bytes() {
             self.measure_undelivered_bytes()?;
         }
         Ok(())
     }
 
     pub(super) fn measure_undelivered_bytes(&mut self) -> Result<(), StoreError> {
-        let dots =
-            self.state.collect_unarchived_relay_dots().union(&self.state.collect_carried_refill_dots());
-        self.state.volatile.undelivered_bytes = self.sum_foreign_bytes(&dots)?;
+        let dots = self
+            .state
+            .budget()
+            .collect_unarchived_relay_dots()
+            .union(&self.state.budget().collect_carried_refill_dots());
+        self.state.record_undelivered_bytes(self.sum_foreign_bytes(&dots)?);
         Ok(())
     }
 
@@ -111,29 +116,29 @@ impl<S: Store> Replica<S> {
     fn recount_foreign_bytes(&mut self) -> Result<(), StoreError> {
         let state = &self.state;
         let has_foreign_dots = || {
-            let stored = state.whole.union(&state.coverage.collect_dots());
+            let stored = state.log().collect_stored_dots();
             stored != state.select_own_dots(&stored)
         };
-        if state.is_archive || state.added.has_counted_foreign_bytes || !has_foreign_dots() {
+        if state.role().is_archive() || state.relay().has_counted_foreign_bytes() || !has_foreign_dots() {
             return Ok(());
         }
         self.finish_removal()
     }
 
     fn fits_relay_budget(&self, needed_bytes: u64) -> bool {
-        self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes
+        self.state.budget().count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes
     }
 
     /// Removes those of the whole entries `dots` that are not visible and touch no board of the replica set.
     pub(super) fn forget_relay_data(&mut self, dots: &DotSet) -> Result<(), StoreError> {
-        self.forget_entries(&self.find_foreign_entries(&dots.difference(&self.state.visible))?)
+        self.forget_entries(&self.find_foreign_entries(&dots.difference(self.state.visible()))?)
     }
 
     /// Those of the stored entries `dots` that add to `foreign_bytes`.
     fn find_foreign_entries(&self, dots: &DotSet) -> Result<DotSet, StoreError> {
         let mut foreign = Vec::new();
         self.store.scan_dots(dots, &mut |entry| {
-            foreign.extend((self.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
+            foreign.extend((self.state.budget().count_foreign_bytes(entry) > 0).then_some(entry.dot));
         })?;
         Ok(foreign.into_iter().collect())
     }
@@ -144,7 +149,7 @@ impl<S: Store> Replica<S> {
         if self.fits_relay_budget(needed_bytes) {
             return Ok(());
         }
-        let cuts = self.state.list_eviction_cuts(self.state.find_evictable());
+        let cuts = self.state.budget().list_eviction_cuts(self.state.find_evictable());
         for cut in &cuts {
             if !self.fits_relay_budget(needed_bytes) {
                 self.trim_to_neighborhood(cut)?;
@@ -154,17 +159,18 @@ impl<S: Store> Replica<S> {
             if self.fits_relay_budget(needed_bytes) {
                 break;
             }
-            if self.state.has_history_within(&cut) && self.state.count_relay_bytes() > 0 {
+            if self.state.retention().has_history_within(&cut) && self.state.budget().count_relay_bytes() > 0
+            {
                 self.trim_to_active_boards(&cut)?;
             }
         }
         // A device that is behind on its own boards also has other boards' history above its visible cut.
-        for cut in self.state.list_eviction_cuts(self.state.archived.clone()) {
+        for cut in self.state.budget().list_eviction_cuts(self.state.archived().clone()) {
             if self.fits_relay_budget(needed_bytes) {
                 break;
             }
             self.evict_foreign_entries(
-                &self.state.select_foreign_dots(&cut.difference(&self.state.visible)),
+                &self.state.budget().select_foreign_dots(&cut.difference(self.state.visible())),
             )?;
         }
         Ok(())
@@ -180,13 +186,13 @@ impl<S: Store> Replica<S> {
         }
         let mut headers = Vec::new();
         self.store.scan_dots(
-            &state.collect_carried_refill_dots().intersection(&state.archived),
+            &state.budget().collect_carried_refill_dots().intersection(state.archived()),
             &mut |entry| {
-                headers.push((entry.stamp, entry.dot, state.count_foreign_bytes(entry)));
+                headers.push((entry.stamp, entry.dot, state.budget().count_foreign_bytes(entry)));
             },
         )?;
         headers.sort_unstable();
-        let mut excess_bytes = state.count_relay_bytes().saturating_add(needed_bytes) - budget_bytes;
+        let mut excess_bytes = state.budget().count_relay_bytes().saturating_add(needed_bytes) - budget_bytes;
         let mut kept_bytes: u64 = headers.iter().map(|(_, _, byte_count)| byte_count).sum();
         let is_excess = |(_, _, byte_count): &(Stamp, Dot, u64)| {
             let remaining_bytes = excess_bytes.saturating_sub(*byte_count);
@@ -205,16 +211,15 @@ impl<S: Store> Replica<S> {
         if removed.is_empty() {
             return Ok(());
         }
-        let own_boards =
-            if state.is_gateway() { BoardSet::default() } else { state.active.union(&state.joining) };
-        let classes = state.coverage.partition(&own_boards, &state.whole);
+        let own_boards = if state.role().is_gateway() {
+            BoardSet::default()
+        } else {
+            state.active().union(state.joining())
+        };
+        let classes = state.log().partition(&own_boards);
         self.remove_entries(&removed)?;
         for (boards, covered) in classes {
-            self.state.coverage.insert(
-                Scope::Only(boards),
-                &covered.intersection(&removed),
-                &self.state.whole,
-            );
+            self.record(LogEvent::Covered(Scope::Only(boards), covered.intersection(&removed)))?;
         }
         self.finish_removal()
     }
@@ -236,41 +241,37 @@ impl<S: Store> Replica<S> {
 
     pub(super) fn sum_foreign_bytes(&self, dots: &DotSet) -> Result<u64, StoreError> {
         let mut byte_count = 0;
-        self.store.scan_dots(dots, &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
+        self.store
+            .scan_dots(dots, &mut |entry| byte_count += self.state.budget().count_foreign_bytes(entry))?;
         Ok(byte_count)
     }
 
     /// Removes the cached values of each peer whose last meeting is within `times_s`.
     pub(super) fn remove_cached_values(&mut self, times_s: impl RangeBounds<u64>) -> Result<(), StoreError> {
-        let meetings = self.state.meetings.iter().filter(|(_, (met_s, _))| times_s.contains(met_s));
+        let meetings =
+            self.state.freshness().meetings().iter().filter(|(_, (met_s, _))| times_s.contains(met_s));
         let mut keys = meetings.flat_map(|(peer, _)| CacheKey::list_peer_keys(*peer));
         keys.try_for_each(|key| self.store.put_value(Table::Baselines, &key.to_bytes(), None))
     }
 
     pub(super) fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
         self.store.remove_dots(dots)?;
-        self.state.whole = self.state.whole.difference(dots);
-        self.state.coverage.remove_dots(dots);
-        self.state.volatile.backlog.iter_mut().for_each(|backlog| *backlog = backlog.difference(dots));
-        self.state.volatile.removed = self.state.volatile.removed.union(dots);
         self.frontier = Frontier::default();
-        Ok(())
+        self.record(LogEvent::Removed(dots.clone()))
     }
 
     /// Recounts the foreign bytes, and writes a save point, since the journal can refer to removed entries.
     pub(super) fn finish_removal(&mut self) -> Result<(), StoreError> {
-        while !self.state.is_archive {
+        while !self.state.role().is_archive() {
             let state = &self.state;
-            let custody = state.visible.difference(&state.archived);
-            let others = state.whole.union(&state.coverage.collect_dots()).difference(&custody);
+            let custody = state.visible().difference(state.archived());
+            let others = state.log().collect_stored_dots().difference(&custody);
             match self
                 .sum_foreign_bytes(&custody)
                 .and_then(|bytes| Ok((bytes, self.sum_foreign_bytes(&others)?)))
             {
                 Ok((custody_bytes, relay_bytes)) => {
-                    self.state.counters.custody_bytes = custody_bytes;
-                    self.state.counters.foreign_bytes = custody_bytes + relay_bytes;
-                    self.state.added.has_counted_foreign_bytes = true;
+                    self.record(RelayEvent::ForeignBytesCounted { custody_bytes, relay_bytes })?;
                     break;
                 }
                 Err(StoreError::DamagedEntries(range)) => {

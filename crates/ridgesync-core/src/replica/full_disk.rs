@@ -3,10 +3,10 @@
 //! Replaying the journal needs only the slices on the boards that were active since the last save point. Without the
 //! other entries it finds no fewer dependencies, and no more forwarded entries.
 
-use super::Replica;
-use crate::board_set::{BoardFilter, Scope};
-use crate::state::Event;
+use super::{Frontier, Replica};
+use crate::state::{LogEvent, SnapshotEvent};
 use crate::store::{Store, StoreError};
+use crate::types::board_set::{BoardFilter, Scope};
 use crate::{BoardSet, DotSet};
 
 /// One call of [`Replica::drop_entries`] rewrites the blocks of about this many bytes of the log.
@@ -17,16 +17,16 @@ impl<S: Store> Replica<S> {
     pub fn list_droppable_entries(&mut self) -> Result<Vec<DotSet>, StoreError> {
         self.run_staged(|replica| {
             let state = &replica.state;
-            if state.is_archive {
+            if state.role().is_archive() {
                 return Ok(Vec::new());
             }
-            let archived = state.select_foreign_dots(&state.find_evictable());
-            let needed = BoardFilter::new(&state.active.union(&state.volatile.left_boards));
+            let archived = state.budget().select_foreign_dots(&state.find_evictable());
+            let needed = BoardFilter::new(&state.active().union(state.persistence().left_boards()));
             let (mut batches, mut batch, mut scanned_bytes) = (Vec::new(), Vec::new(), 0);
             replica.store.scan_dots(
                 &archived.union(&state.find_optional_dots(&replica.store)?),
                 &mut |entry| {
-                    if state.count_foreign_bytes(entry) > 0 && !needed.is_touched_by(entry) {
+                    if state.budget().count_foreign_bytes(entry) > 0 && !needed.is_touched_by(entry) {
                         batch.push(entry.dot);
                     }
                     scanned_bytes += entry.count_stored_bytes();
@@ -46,15 +46,16 @@ impl<S: Store> Replica<S> {
     pub fn drop_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (state, byte_count) = (&replica.state, replica.sum_foreign_bytes(dots)?);
-            let covered = dots.intersection(&state.visible).intersection(&state.find_covered(&state.active));
-            replica.remove_entries(dots)?;
-            replica.state.counters.foreign_bytes =
-                replica.state.counters.foreign_bytes.saturating_sub(byte_count);
-            replica.record(Event::EntriesDropped(dots.clone()))?;
-            if covered.is_empty() || replica.state.active.is_empty() {
+            let covered =
+                dots.intersection(state.visible()).intersection(&state.find_covered(state.active()));
+            replica.store.remove_dots(dots)?;
+            replica.frontier = Frontier::default();
+            replica.state.adjust_foreign_bytes(0, byte_count);
+            replica.record(LogEvent::Dropped(dots.clone()))?;
+            if covered.is_empty() || replica.state.active().is_empty() {
                 return Ok(());
             }
-            replica.record(Event::Covered(Scope::Only(replica.state.active.clone()), covered))
+            replica.record(LogEvent::Covered(Scope::Only(replica.state.active().clone()), covered))
         })
     }
 
@@ -67,8 +68,8 @@ impl<S: Store> Replica<S> {
     pub fn drop_cached_boards(&mut self) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             replica.drop_gateway_boards()?;
-            let staged = replica.state.collect_cached_boards();
-            replica.record(Event::SnapshotsDropped { staged, retained: BoardSet::default() })?;
+            let staged = replica.state.budget().collect_cached_boards();
+            replica.record(SnapshotEvent::Dropped { staged, retained: BoardSet::default() })?;
             replica.measured_update_count = None;
             replica.measure_cached_boards();
             Ok(())
@@ -77,6 +78,6 @@ impl<S: Store> Replica<S> {
 
     /// Whether any data counts against the relay budget, so that [`Replica::release_space`] may free some.
     pub fn has_relay_data(&self) -> bool {
-        self.state.count_relay_bytes() > 0
+        self.state.budget().count_relay_bytes() > 0
     }
 }

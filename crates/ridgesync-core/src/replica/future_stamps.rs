@@ -1,9 +1,9 @@
-//! The [bounds](crate::stamp_bounds) on the causal past of the next commit: those that peers gave for the archived
+//! The [bounds](crate::items::stamp_bounds) on the causal past of the next commit: those that peers gave for the archived
 //! entries, and those of the other visible entries, which the log holds whole.
 
 use super::Replica;
-use crate::stamp_bounds::BoundedCut;
-use crate::state::{Event, State};
+use crate::items::stamp_bounds::BoundedCut;
+use crate::state::{RemoteEvent, State};
 use crate::store::{Store, StoreError};
 use crate::{DotSet, Stamp};
 
@@ -37,44 +37,47 @@ impl FutureStamps {
     /// Notes the commit at `wall_s` that has led to `state`.
     pub fn record_commit(&mut self, wall_s: u64, state: &State) {
         let overwritten =
-            self.limit.raise_to_released_position(state.added.archived_bounds.bounds.released(), wall_s);
+            self.limit.raise_to_released_position(state.remote().archived_bounds().bounds.released(), wall_s);
         self.limit = overwritten.max(Stamp::ABOVE_IMPORTS).follow_at(wall_s);
-        self.dependencies = Some(state.dependencies.clone());
+        self.dependencies = Some(state.visibility().dependencies().clone());
     }
 }
 
 impl<S: Store> Replica<S> {
     /// Adds the bounds that a peer has `stated` to those of the archived entries.
     pub(super) fn learn_bounds(&mut self, stated: &BoundedCut) -> Result<(), StoreError> {
-        let known = &self.state.added.archived_bounds;
+        let known = self.state.remote().archived_bounds();
         if !known.is_improved_by(stated) {
             return Ok(());
         }
         let BoundedCut { cut, bounds } = known.union(stated);
-        let cut = (cut != *self.state.archived).then_some(cut);
-        self.record(Event::BoundsChanged { cut, change: known.bounds.compute_change(&bounds) })
+        let cut = (cut != **self.state.archived()).then_some(cut);
+        self.record(RemoteEvent::BoundsChanged { cut, change: known.bounds.compute_change(&bounds) })
     }
 
     /// Extends `future_stamps` to the causal past of a commit at `wall_s`.
     pub(super) fn update_future_stamps(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let (state, stamps) = (&self.state, &mut self.future_stamps);
-        let (latest, archived) = (state.counters.clock.latest, &state.added.archived_bounds);
-        if stamps.dependencies.as_ref() != Some(&state.dependencies) || latest.seconds() <= wall_s {
+        let (latest, archived) = (state.counters().latest_stamp(), state.remote().archived_bounds());
+        if stamps.dependencies.as_ref() != Some(state.visibility().dependencies())
+            || latest.seconds() <= wall_s
+        {
             stamps.limit = latest;
         }
         let known = stamps.past.take();
         if latest.seconds() <= wall_s
-            || !state.dependencies.is_subset(&state.visible)
-            || !state.visible.difference(&archived.cut).is_subset(&state.whole)
+            || !state.visibility().dependencies().is_subset(state.visible())
+            || !state.visible().difference(&archived.cut).is_subset(state.whole())
         {
             return Ok(());
         }
         // A floor that is ahead applies to all tasks, so a whole log gives lower bounds.
-        let prefers_log = archived.bounds.floor().seconds() > wall_s && state.visible.is_subset(&state.whole);
+        let prefers_log =
+            archived.bounds.floor().seconds() > wall_s && state.visible().is_subset(state.whole());
         let base = if prefers_log { BoundedCut::default() } else { archived.clone() };
         let known = known.filter(|known| known.base == base && known.wall_s <= wall_s);
         let mut visible = known.map_or_else(|| base.clone(), |known| known.visible);
-        visible.add_entries(&self.store, &state.visible, wall_s)?;
+        visible.add_entries(&self.store, state.visible(), wall_s)?;
         stamps.past = Some(PastBounds { base, visible, wall_s });
         Ok(())
     }

@@ -4,7 +4,7 @@
 
 use super::Replica;
 use crate::items::{Birth, parse_slice};
-use crate::state::Event;
+use crate::state::ReplicaSetEvent;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet};
 
@@ -12,9 +12,9 @@ impl<S: Store> Replica<S> {
     /// The active boards in `leave` on which this device has written a task, unless an archive is known.
     pub(super) fn select_boards_to_keep(&self, leave: &BoardSet) -> Result<BoardSet, StoreError> {
         let (state, mut written) = (&self.state, Vec::<BoardId>::new());
-        let leave = leave.intersection(&state.active);
-        if !leave.is_empty() && state.archived.is_empty() {
-            self.store.scan_dots(&state.select_own_dots(&state.whole), &mut |entry| {
+        let leave = leave.intersection(state.active());
+        if !leave.is_empty() && state.archived().is_empty() {
+            self.store.scan_dots(&state.select_own_dots(state.whole()), &mut |entry| {
                 let writes_task = |slice| {
                     parse_slice(slice).any(|operation| {
                         !operation.effect.is_addition() && !matches!(operation.birth, Birth::Supply { .. })
@@ -30,11 +30,14 @@ impl<S: Store> Replica<S> {
 
     /// Leaves the kept boards once an archive is known, which repairs them instead. Returns whether there were any.
     pub(super) fn leave_kept_boards(&mut self) -> Result<bool, StoreError> {
-        if self.state.hidden.is_empty() || self.state.archived.is_empty() || self.state.is_gateway() {
+        if self.state.hidden().is_empty()
+            || self.state.archived().is_empty()
+            || self.state.role().is_gateway()
+        {
             return Ok(false);
         }
-        let leave = self.state.hidden.clone();
+        let leave = self.state.hidden().clone();
         self.repair_boards(&leave)?;
-        self.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave }).map(|()| true)
+        self.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave }).map(|()| true)
     }
 }

@@ -6,7 +6,7 @@ use crate::entry::{Exemption, RequestHash};
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
-use crate::state::{Event, State};
+use crate::state::{DirectoryEvent, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
 
@@ -36,20 +36,20 @@ impl<S: Store> Replica<S> {
             }
         }
         check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
-        if !self.state.is_archive {
-            check_limit("board count", self.state.boards.len() + 1, MAX_REPLICA_SET_SIZE)?;
+        if !self.state.role().is_archive() {
+            check_limit("board count", self.state.boards().len() + 1, MAX_REPLICA_SET_SIZE)?;
         }
         let board = loop {
             self.next_board_counter = self.next_board_counter.wrapping_add(1);
             let board = BoardId::new(self.config.device, self.next_board_counter);
-            if !self.state.directory.contains(board) {
+            if !self.state.directory().boards().contains(board) {
                 break board;
             }
         };
         self.run_staged(|replica| {
             replica.drop_gateway_boards()?;
-            replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
-            replica.record(Event::BoardsCreated([board].into_iter().collect()))?;
+            replica.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
+            replica.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
             replica.mark_private(board)?;
             if let Some(request_id) = request_id {
                 replica.publish_board_request(request_id, board)?;
@@ -67,26 +67,26 @@ impl<S: Store> Replica<S> {
             return Err(ReplicaError::InvalidRequest(format!("board {board} is in both join and leave")));
         }
         if let Some(board) =
-            leave.difference(&self.state.joining).iter().next().filter(|_| self.state.is_archive)
+            leave.difference(self.state.joining()).iter().next().filter(|_| self.state.role().is_archive())
         {
             return Err(ReplicaError::InvalidRequest(format!(
                 "leave names board {board}, but an archive stores every board"
             )));
         }
         // A gateway's boards are not in its replica set, so a leave changes nothing.
-        if self.state.is_gateway() && join.is_empty() {
+        if self.state.role().is_gateway() && join.is_empty() {
             return Ok(());
         }
-        let replica_set = self.state.active.union(&self.state.joining).union(&join).difference(&leave);
+        let replica_set = self.state.active().union(self.state.joining()).union(&join).difference(&leave);
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
         Ok(self.run_staged(|replica| {
             replica.drop_gateway_boards()?;
             replica.repair_boards(&leave)?;
             let kept = replica.select_boards_to_keep(&leave)?;
             if !kept.is_empty() {
-                replica.record(Event::BoardsHidden(kept.clone()))?;
+                replica.record(ReplicaSetEvent::BoardsHidden(kept.clone()))?;
             }
-            replica.record(Event::ReplicaSetChanged { join, leave: leave.difference(&kept) })
+            replica.record(ReplicaSetEvent::Changed { join, leave: leave.difference(&kept) })
         })?)
     }
 
@@ -120,7 +120,7 @@ impl<S: Store> Replica<S> {
                 &state.select_client_boards(),
                 operations,
                 (stamp, now.wall_s),
-                (&|key| future_stamps.get_bound(key.id), state.added.archived_bounds.bounds.released()),
+                (&|key| future_stamps.get_bound(key.id), state.remote().archived_bounds().bounds.released()),
             )?)
         })
     }
@@ -204,12 +204,12 @@ impl<S: Store> Replica<S> {
         self.run_staged(Self::repair_inconsistent_tasks)?;
         self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
         let (mut clock, released) =
-            (self.state.counters.clock, self.state.added.archived_bounds.bounds.released());
+            (self.state.counters().clock(), self.state.remote().archived_bounds().bounds.released());
         clock.observe(clock.latest.raise_to_released_position(released, now.wall_s));
         let stamp = clock.issue_stamp(now.wall_s);
         let slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
-            replica.state.counters.clock = clock;
+            replica.state.observe_stamp(stamp);
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.future_stamps.record_commit(now.wall_s, &replica.state);
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
@@ -226,7 +226,7 @@ impl<S: Store> Replica<S> {
     ) -> Result<Dot, StoreError> {
         let dot = self.allocate_dot();
         let waiting = self.state.find_waiting_own_dots();
-        let heads = self.state.dependencies.union(&waiting);
+        let heads = self.state.visibility().dependencies().union(&waiting);
         let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
         let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
         let tags = request_hash.map(RequestHash::to_header_dot).into_iter().chain(exemptions);
@@ -234,7 +234,11 @@ impl<S: Store> Replica<S> {
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
         let entries = [Entry::new(dot, stamp, Some(&header), slices)];
         self.store.put_entries(&entries)?;
-        self.record(if waiting.is_empty() { Event::Committed(dot) } else { Event::CommittedDetached(dot) })?;
+        self.record(if waiting.is_empty() {
+            VisibilityEvent::Committed(dot)
+        } else {
+            VisibilityEvent::CommittedDetached(dot)
+        })?;
         self.find_duplicates(&entries)?;
         Ok(dot)
     }

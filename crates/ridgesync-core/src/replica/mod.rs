@@ -18,9 +18,11 @@ mod ingest;
 mod local_writes;
 mod names;
 mod persistence;
+mod precondition;
 mod private_boards;
 mod recovery;
 mod refills;
+mod released_acceptances;
 mod repair;
 mod replacement;
 mod reports;
@@ -39,14 +41,16 @@ use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
+pub use self::precondition::Precondition;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
 use self::slot_expiry::ExpiryProgress;
-use crate::arrivals::{record_arrivals, record_run};
 use crate::items::{BoardMap, TaskIndex};
-use crate::serialization::compute_hash;
-use crate::state::{Event, State};
+use crate::migration::load_state;
+use crate::state::arrivals::{record_arrivals, record_run};
+use crate::state::{Event, RunId, Settings, State, UpgradeEvent};
 use crate::store::{Store, StoreError};
+use crate::types::serialization::compute_hash;
 use crate::{BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
 
 /// The settings of a [`Replica`].
@@ -88,6 +92,11 @@ impl ReplicaConfig {
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
             tuning: Tuning::default(),
         }
+    }
+
+    fn to_settings(self) -> Settings {
+        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
+        Settings { run: RunId::from_seed(seed), relay_budget_bytes, retention_s, min_coalesced_count, tuning }
     }
 }
 
@@ -145,14 +154,14 @@ pub struct Replica<S> {
 impl<S: Store> Replica<S> {
     /// Recovers the last flushed state of `store`, or starts empty.
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
-        let state = persistence::load_state(&config, &store)?;
+        let state = load_state((config.device, config.is_archive), config.to_settings(), &store)?;
         debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
         let mut replica = Self::from_state(config, store, state);
-        if replica.state.needs_upgrade() {
+        if replica.state.persistence().needs_upgrade() {
             replica.convert_store()?;
         }
-        if replica.state.needs_upgrade() {
-            replica.state.volatile.is_first_save_point_deferred = true;
+        if replica.state.persistence().needs_upgrade() {
+            replica.state.defer_first_save_point();
             replica.unconverted_boards = None;
             replica.publish_state();
             replica.convert_store()?;
@@ -165,8 +174,7 @@ impl<S: Store> Replica<S> {
     fn convert_store(&mut self) -> Result<(), StoreError> {
         let mut repaired_boards = None;
         let result = self.run_staged(Self::repair_inconsistent_tasks).and_then(|()| {
-            self.state.update_client_boards();
-            repaired_boards = Some(self.state.volatile.client_boards.clone());
+            repaired_boards = Some(self.state.select_client_boards());
             self.flush()
         });
         if result.as_ref().is_err_and(|error| *error == StoreError::Full) {
@@ -178,13 +186,13 @@ impl<S: Store> Replica<S> {
     }
 
     fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {
-        state.update_client_boards();
+        state.prepare_view(&store, None);
         let task_index = create_task_index(&state);
         let mut replica = Self {
             config,
             store,
             flushed: View(Arc::new(state.clone())),
-            unchecked_boards: state.active.clone(),
+            unchecked_boards: state.active().clone(),
             state,
             journal_record: Vec::new(),
             changes: Vec::new(),
@@ -246,8 +254,8 @@ impl<S: Store> Replica<S> {
         self.run_staged(|replica| {
             // A repeated request stages nothing, so its answer does not wait for the space that the conversion needs.
             if replica.unconverted_boards.is_some()
-                && replica.state.needs_upgrade()
-                && replica.state.counters == replica.flushed.0.counters
+                && replica.state.persistence().needs_upgrade()
+                && replica.state.counters() == replica.flushed.0.counters()
             {
                 return replica.store.commit();
             }
@@ -257,13 +265,13 @@ impl<S: Store> Replica<S> {
             replica.restore_staged_slots()?;
             replica.apply_board_updates()?;
             replica.check_invariants()?;
-            if replica.state.is_archive {
+            if replica.state.role().is_archive() {
                 let (previous, state) = (&replica.flushed.0, &replica.state);
                 // A flush without events must need no space.
-                if state.visible != previous.visible || !replica.journal_record.is_empty() {
-                    record_run(&mut replica.store, state.volatile.run, &previous.visible)?;
+                if state.visible() != previous.visible() || !replica.journal_record.is_empty() {
+                    record_run(&mut replica.store, state.settings().run, previous.visible())?;
                 }
-                record_arrivals(&mut replica.store, &previous.visible, &state.visible)?;
+                record_arrivals(&mut replica.store, previous.visible(), state.visible())?;
             }
             replica.write_journal_record()?;
             prepare(replica)?;
@@ -291,7 +299,7 @@ impl<S: Store> Replica<S> {
         self.store.roll_back();
         // A commit that reported a failure may still be on the disk, so its dots are never used again.
         let has_committed = |writer: &mut WriterId| {
-            self.state.whole.get_prefix_length(*writer) != self.flushed.0.whole.get_prefix_length(*writer)
+            self.state.whole().get_prefix_length(*writer) != self.flushed.0.whole().get_prefix_length(*writer)
         };
         self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
         self.state = State::clone(&self.flushed.0);
@@ -328,7 +336,7 @@ impl<S: Store> Replica<S> {
         journal_record.clear();
         changes.clear();
         *frontier = Frontier::default();
-        *unchecked_boards = state.active.clone();
+        *unchecked_boards = state.active().clone();
         *expiry = ExpiryProgress::default();
         *task_index = create_task_index(state);
         births.roll_back();
@@ -356,37 +364,35 @@ impl<S: Store> Replica<S> {
     }
 
     fn publish_state(&mut self) {
-        self.state.volatile.removal_count = self.store.get_removal_count();
-        self.state.update_client_boards();
-        self.unconverted_boards.take_if(|_| !self.state.needs_upgrade());
-        if let Some(boards) = &self.unconverted_boards {
-            self.state.volatile.client_boards = boards.clone();
-        }
+        self.unconverted_boards.take_if(|_| !self.state.persistence().needs_upgrade());
+        self.state.prepare_view(&self.store, self.unconverted_boards.clone());
         self.flushed = View(Arc::new(self.state.clone()));
     }
 
     /// Stages the first events of this release in a store that an earlier one wrote.
     fn record_upgrade(&mut self) -> Result<(), StoreError> {
-        if self.state.predates_format_5() {
-            self.record(Event::UpgradedToFormat5)?;
+        if self.state.persistence().predates_format_5() {
+            self.record(UpgradeEvent::ToFormat5)?;
         }
-        if self.state.needs_upgrade() {
-            self.record(Event::StoreUpgraded)?;
+        if self.state.persistence().needs_upgrade() {
+            self.record(UpgradeEvent::ToFormat6)?;
             self.upgrade_labels()?;
         }
         Ok(())
     }
 
     /// Applies `event` and stages it for the journal.
-    fn record(&mut self, event: Event) -> Result<(), StoreError> {
-        if !matches!(event, Event::UpgradedToFormat5 | Event::StoreUpgraded) {
+    fn record(&mut self, event: impl Into<Event>) -> Result<(), StoreError> {
+        let event = event.into();
+        if !matches!(event, Event::Upgrade(_)) {
             self.record_upgrade()?;
         }
         if self.store.is_persistent() {
-            self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
+            self.journal_record =
+                self.state.persistence().append_event(&event, std::mem::take(&mut self.journal_record));
         }
-        let is_local = matches!(event, Event::Committed(_) | Event::CommittedDetached(_));
-        let (was_hidden, listed) = (self.state.hidden.clone(), self.get_listed_state());
+        let is_local = event.is_local_commit();
+        let (was_hidden, listed) = (self.state.hidden().clone(), self.get_listed_state());
         if let Some(change) = self.state.apply_event(event, &self.store)? {
             self.has_unchecked_changes |= !is_local;
             let changed_boards =
@@ -395,7 +401,7 @@ impl<S: Store> Replica<S> {
             if !change.replaced_boards.is_empty() || !change.removed_boards.is_empty() {
                 self.frontier = Frontier::default();
             }
-            let Some(change) = change.hide_boards(&was_hidden, &self.state.hidden) else { return Ok(()) };
+            let Some(change) = change.hide_boards(&was_hidden, self.state.hidden()) else { return Ok(()) };
             let unlisted = listed.and_then(|before| self.find_unlisted_transactions(before, &change));
             self.push_change(change);
             unlisted.map_or(Ok(()), |event| self.record(event))?;
@@ -406,7 +412,7 @@ impl<S: Store> Replica<S> {
     /// Stages `change`, which has led to the present state, for clients.
     fn push_change(&mut self, mut change: Change) {
         change.cursor = self.state.advance_cursor(&change);
-        change.cut = self.state.visible.to_dots();
+        change.cut = self.state.visible().to_dots();
         self.changes.push(change);
     }
 
@@ -414,13 +420,13 @@ impl<S: Store> Replica<S> {
     /// cut has the lowest dots of each device.
     fn allocate_dot(&mut self) -> Dot {
         let device = self.config.device;
-        let known = [&*self.state.visible, &self.state.whole, &self.state.archived].map(DotSet::clone);
+        let known = [&**self.state.visible(), self.state.whole(), self.state.archived()].map(DotSet::clone);
         let latest_dots = known.iter().filter_map(|dots| dots.get_device(device).get_last_dot());
         let latest = latest_dots.map(|dot| dot.writer).max().max(self.failed_writer);
         let has_successor =
             |writer| latest.is_some_and(|latest| latest > writer && latest.ordinal() < WriterId::MAX_ORDINAL);
         if let Some(writer) = self.writer.filter(|&writer| !has_successor(writer)) {
-            let next = Dot::new(writer, self.state.find_last_sequence(writer) + 1);
+            let next = Dot::new(writer, self.state.visibility().find_last_sequence(writer) + 1);
             if next.is_valid() {
                 return next;
             }
@@ -444,8 +450,8 @@ impl<S: Store> Replica<S> {
 /// The index for the flushed `state`. Each flush repairs the inconsistent tasks, unless it is a gateway's or that of an
 /// earlier release.
 fn create_task_index(state: &State) -> TaskIndex {
-    match state.is_gateway() || state.needs_upgrade() {
-        true => TaskIndex::new(state.is_archive),
-        false => TaskIndex::with_consistent_boards(state.is_archive, state.boards.clone()),
+    match state.role().is_gateway() || state.persistence().needs_upgrade() {
+        true => TaskIndex::new(state.role().is_archive()),
+        false => TaskIndex::with_consistent_boards(state.role().is_archive(), state.boards().clone()),
     }
 }

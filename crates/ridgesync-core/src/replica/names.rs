@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::items::BoardUpdate;
-use crate::state::{Event, Label, NameOrigin};
+use crate::migration::convert_labels;
+use crate::state::{DirectoryEvent, Label, NameOrigin};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, DotSet, Entry, EntryRef};
 
@@ -17,14 +18,18 @@ impl<S: Store> Replica<S> {
         let (state, mut changed) = (&self.state, BTreeMap::new());
         for (board, mut label) in labels {
             let is_final = matches!(label.first_name, Some((NameOrigin::CompleteArchive, _)))
-                && state.labels.get_incomplete_boards().contains(board)
-                && !state.applied_write_offs.is_empty();
+                && state.directory().labels().get_incomplete_boards().contains(board)
+                && !state.notices().applied_write_offs().is_empty();
             // Tablets ask archives for first names until they get a confirmed one.
             if let Some((origin, _)) = &mut label.first_name {
-                *origin =
-                    if state.is_archive { NameOrigin::Confirmed } else { NameOrigin::Confirmed.min(*origin) };
+                *origin = if state.role().is_archive() {
+                    NameOrigin::Confirmed
+                } else {
+                    NameOrigin::Confirmed.min(*origin)
+                };
             }
-            let known = changed.get(&board).cloned().unwrap_or_else(|| state.collect_label(board));
+            let known =
+                changed.get(&board).cloned().unwrap_or_else(|| state.directory().collect_label(board));
             let merged =
                 label.merge(if is_final { state.collect_proven_label(board) } else { known.clone() });
             if merged != known || is_final {
@@ -34,14 +39,14 @@ impl<S: Store> Replica<S> {
         if changed.is_empty() {
             Ok(())
         } else {
-            self.record(Event::BoardsLabeled(changed.into_iter().collect()))
+            self.record(DirectoryEvent::BoardsLabeled(changed.into_iter().collect()))
         }
     }
 
     /// Adds the unknown boards of `names` to the directory, with those first names.
     pub(super) fn learn_names(&mut self, mut names: Vec<(BoardId, String)>) -> Result<(), StoreError> {
-        names.retain(|(board, _)| !self.state.directory.contains(*board));
-        if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
+        names.retain(|(board, _)| !self.state.directory().boards().contains(*board));
+        if names.is_empty() { Ok(()) } else { self.record(DirectoryEvent::BoardsNamed(names)) }
     }
 
     /// Learns the board updates in `entries`, which need not be visible.
@@ -58,10 +63,12 @@ impl<S: Store> Replica<S> {
 
     /// Converts the names and labels of an earlier release, and finds the dots of their updates in the log.
     pub(super) fn upgrade_labels(&mut self) -> Result<(), StoreError> {
-        let released = std::mem::take(&mut self.state.added.released_labels);
-        released.convert(&self.state, &self.store).into_iter().try_for_each(|event| self.record(event))?;
-        let mut dots = self.state.whole.union(&self.state.coverage.collect_dots());
-        while !self.state.labels.get_incomplete_boards().is_empty() {
+        let released = self.state.take_released_labels();
+        convert_labels(released, &self.state, &self.store)
+            .into_iter()
+            .try_for_each(|event| self.record(event))?;
+        let mut dots = self.state.log().collect_stored_dots();
+        while !self.state.directory().labels().get_incomplete_boards().is_empty() {
             match self.learn_stored_updates(&dots) {
                 // Damage must not prevent the start. Peers have the dots too.
                 Err(StoreError::DamagedEntries(range)) => {

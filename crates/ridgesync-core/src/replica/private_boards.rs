@@ -4,31 +4,16 @@
 //! catching up at that peer. But another device can write on it only after getting its name or a snapshot, or in an entry
 //! that follows one of this tablet's on it. Until then every archived entry is covered on the board.
 
-use std::sync::{MutexGuard, PoisonError};
-
 use super::Replica;
-use crate::board_set::Scope;
-use crate::state::{Event, State};
+use crate::state::LogEvent;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, DotSet};
-
-impl State {
-    /// Ends the private state of `boards` in all clones of this state, and so in the replica.
-    pub fn mark_shared(&self, boards: &BoardSet) {
-        let mut private = self.lock_private_boards();
-        *private = private.difference(boards);
-    }
-
-    fn lock_private_boards(&self) -> MutexGuard<'_, BoardSet> {
-        self.volatile.private_boards.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
+use crate::types::board_set::Scope;
+use crate::{BoardId, DotSet};
 
 impl<S: Store> Replica<S> {
     pub(super) fn mark_private(&mut self, board: BoardId) -> Result<(), StoreError> {
-        if !self.state.is_archive {
-            let mut private = self.state.lock_private_boards();
-            *private = private.union(&BoardSet::from_iter([board]));
+        if !self.state.role().is_archive() {
+            self.state.directory().mark_private(board);
         }
         self.cover_private_boards(&DotSet::new())
     }
@@ -36,22 +21,24 @@ impl<S: Store> Replica<S> {
     /// Covers the archived cut, which has just gained the entries `added`, on the boards that are still private.
     pub(super) fn cover_private_boards(&mut self, added: &DotSet) -> Result<(), StoreError> {
         let state = &self.state;
-        let private = state.lock_private_boards().clone();
+        let private = state.directory().collect_private_boards();
         if private.is_empty() {
             return Ok(());
         }
         // The entry that renames a board gives its name to every device that stores it, even to one that holds it back.
         let mut shared: Vec<BoardId> =
-            private.iter().filter(|board| state.labels.has_updates(*board)).collect();
+            private.iter().filter(|board| state.directory().labels().has_updates(*board)).collect();
         let own = state.select_own_dots(added);
         self.store.scan_dots(&own, &mut |entry| shared.extend(entry.slices().map(|(board, _)| board)))?;
-        let has_all_slices = own.is_subset(&state.whole.difference(&state.applied_write_offs));
-        state.mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
-        let (boards, dots) =
-            (state.lock_private_boards().clone(), self.state.archived.difference(&self.state.whole));
+        let has_all_slices = own.is_subset(&state.whole().difference(state.notices().applied_write_offs()));
+        state.directory().mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
+        let (boards, dots) = (
+            state.directory().collect_private_boards(),
+            self.state.archived().difference(self.state.whole()),
+        );
         if boards.is_empty() || dots.is_empty() {
             return Ok(());
         }
-        self.record(Event::Covered(Scope::Only(boards), dots))
+        self.record(LogEvent::Covered(Scope::Only(boards), dots))
     }
 }

@@ -7,23 +7,17 @@ use std::collections::BTreeSet;
 
 use super::{Frontier, Replica, ReplicaConfig};
 use crate::causality::Walker;
-use crate::coverage::Coverage;
+
 use crate::items::slice_item_ids;
-use crate::state::{Event, RecoveryState, State, Volatile};
+use crate::state::{CustodyEvent, DirectoryEvent, RecoveryState, ReplicaSetEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Delivery, Dot, DotSet, Entry, ReplicaError, Stamp, Time, View};
 
 impl<S: Store> Replica<S> {
     /// A replica on the empty `store` that has the state and the boards of `view`, and an empty log.
     pub fn open_from_view(config: ReplicaConfig, store: S, view: &View) -> Result<Self, StoreError> {
-        let volatile = Volatile { needs_first_save_point: true, ..Volatile::default() };
-        let mut state =
-            State { whole: DotSet::new(), coverage: Coverage::default(), volatile, ..State::clone(&view.0) };
-        (state.counters.foreign_bytes, state.counters.custody_bytes) = (0, 0);
-        super::persistence::configure_state(&mut state, &config, &store);
-        while let Some(extension) = state.find_table_extension() {
-            state.extend_writer_table(extension)?;
-        }
+        let mut state = view.0.move_to_empty_store(config.to_settings(), &store);
+        state.complete_writer_table()?;
         Ok(Self::from_state(config, store, state))
     }
 
@@ -31,14 +25,16 @@ impl<S: Store> Replica<S> {
     pub fn begin_recovery(&mut self, copy: &RecoveryState, now: Time) -> Result<(), StoreError> {
         self.ingest(Delivery::Notices(copy.notices.values().cloned().collect()), now)?;
         self.run_staged(|replica| {
-            replica.record(Event::Pinned(copy.pinned_dots.difference(&replica.state.pinned_dots)))?;
+            replica.record(CustodyEvent::Pinned(
+                copy.pinned_dots.difference(replica.state.custody().pinned_dots()),
+            ))?;
             let state = replica.state.collect_recovery_state();
             let join = copy.members.union(&copy.hidden.difference(&state.hidden)).difference(&state.members);
-            if replica.state.is_archive || join.is_empty() {
+            if replica.state.role().is_archive() || join.is_empty() {
                 return Ok(());
             }
             replica.drop_gateway_boards()?;
-            replica.record(Event::ReplicaSetChanged { join, leave: BoardSet::default() })
+            replica.record(ReplicaSetEvent::Changed { join, leave: BoardSet::default() })
         })
     }
 
@@ -53,21 +49,22 @@ impl<S: Store> Replica<S> {
         while self.advance(now)? {}
         self.run_staged(|replica| {
             // An archive would show any other named board as empty, although it has only lost its entries.
-            replica.restore_names(copy, &copy.directory.intersection(&replica.state.active))?;
+            replica.restore_names(copy, &copy.directory.intersection(replica.state.active()))?;
             let state = replica.state.collect_recovery_state();
             let hidden = copy.hidden.intersection(&state.members);
             if !hidden.is_empty() {
-                replica.record(Event::BoardsHidden(hidden))?;
+                replica.record(ReplicaSetEvent::BoardsHidden(hidden))?;
             }
             let leave = copy.retained.union(&copy.absent).intersection(&state.members.union(&state.hidden));
-            replica.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave })
+            replica.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave })
         })
     }
 
     /// Whether this is an archive whose log, with the staged changes, lacks a visible or an archived entry.
     pub fn is_incomplete_archive(&self) -> bool {
         let state = &self.state;
-        state.is_archive && !(state.visible.is_subset(&state.whole) && state.archived.is_subset(&state.whole))
+        state.role().is_archive()
+            && !(state.visible().is_subset(state.whole()) && state.archived().is_subset(state.whole()))
     }
 
     /// After [`Replica::finish_recovery`] on an archive that has lost no entry outside the `omitted` boards, stages the other
@@ -78,9 +75,9 @@ impl<S: Store> Replica<S> {
         omitted: &BoardSet,
     ) -> Result<(), StoreError> {
         self.run_staged(|replica| {
-            let boards = copy.directory.difference(&replica.state.active).difference(omitted);
+            let boards = copy.directory.difference(replica.state.active()).difference(omitted);
             replica.restore_names(copy, &boards)?;
-            if boards.is_empty() { Ok(()) } else { replica.record(Event::BoardsCreated(boards)) }
+            if boards.is_empty() { Ok(()) } else { replica.record(VisibilityEvent::BoardsCreated(boards)) }
         })
     }
 
@@ -89,38 +86,40 @@ impl<S: Store> Replica<S> {
     fn restore_created_boards(&mut self, copy: &RecoveryState) -> Result<(), StoreError> {
         let state = &self.state;
         let created: BoardSet =
-            copy.directory.iter().filter(|board| board.creator() == state.device).collect();
-        let untouched = if state.visible.is_empty() {
+            copy.directory.iter().filter(|board| board.creator() == state.device()).collect();
+        let untouched = if state.visible().is_empty() {
             created.clone()
         } else {
-            copy.new_boards.difference(&state.directory)
+            copy.new_boards.difference(state.directory().boards())
         };
-        let boards = untouched.intersection(&copy.collect_stored_boards()).difference(&state.active);
+        let boards = untouched.intersection(&copy.collect_stored_boards()).difference(state.active());
         self.restore_names(copy, &created)?;
-        if self.state.is_archive || boards.is_empty() {
+        if self.state.role().is_archive() || boards.is_empty() {
             return Ok(());
         }
         self.drop_gateway_boards()?;
-        self.record(Event::BoardsRestored(boards))
+        self.record(VisibilityEvent::BoardsRestored(boards))
     }
 
     fn restore_names(&mut self, copy: &RecoveryState, boards: &BoardSet) -> Result<(), StoreError> {
-        let unnamed = boards.difference(&self.state.directory);
-        self.record(Event::BoardsNamed(
+        let unnamed = boards.difference(self.state.directory().boards());
+        self.record(DirectoryEvent::BoardsNamed(
             unnamed.iter().map(|board| (board, copy.names[&board].to_string())).collect(),
         ))
     }
 
     pub(super) fn recover_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {
         // The mirror of release 0.4 has placeholders and reissues, but not their write-offs.
-        entries.retain(|entry| !self.state.precedes_write_off(entry.as_ref()));
+        entries.retain(|entry| !self.state.notices().precedes_write_off(entry.as_ref()));
         self.replace_written_off(&mut entries);
         let state = &self.state;
-        let (known, counted) =
-            (state.visible.union(&state.whole), state.archived.union(&state.collect_unforwarded()));
+        let (known, counted) = (
+            state.visible().union(state.whole()),
+            state.archived().union(&state.custody().collect_unforwarded()),
+        );
         let own = entries
             .iter()
-            .filter(|entry| entry.dot.writer.device() == state.device && !known.contains(entry.dot));
+            .filter(|entry| entry.dot.writer.device() == state.device() && !known.contains(entry.dot));
         let commit_order: BTreeSet<(Stamp, Dot)> = own
             .clone()
             .filter(|entry| !counted.contains(entry.dot))
@@ -130,11 +129,11 @@ impl<S: Store> Replica<S> {
             |entry: &&Entry| entry.as_ref().slices().any(|(_, slice)| slice_item_ids(slice).next().is_some());
         let transactions = own.filter(has_client_write).map(|entry| entry.dot).collect();
         self.store_entries(entries)?;
-        self.record(Event::TransactionsRecovered(transactions))?;
+        self.record(VisibilityEvent::TransactionsRecovered(transactions))?;
         let Some(&(latest_stamp, _)) = commit_order.last() else { return Ok(()) };
         // A later write must win against these, also while their causal past is missing.
-        self.state.counters.clock.observe(latest_stamp);
-        self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
+        self.state.observe_stamp(latest_stamp);
+        self.record(CustodyEvent::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
     }
 
     /// Lowers the visible cut below the unarchived entries that the log has lost, unless the next commit must follow one. It
@@ -143,21 +142,24 @@ impl<S: Store> Replica<S> {
     fn exclude_lost_relay_data(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         // The dependencies of a written-off entry are unknown, and the heads of an unverified board can omit an entry.
-        let has_unknown_past = !(state.active.is_empty() || state.has_exact_boards(&state.active));
-        if has_unknown_past || state.is_gateway() || state.is_archive {
+        let has_unknown_past = !(state.active().is_empty() || state.has_exact_boards(state.active()));
+        if has_unknown_past || !state.role().is_tablet() {
             return Ok(false);
         }
         let (archived, stored) =
-            (state.visible.meet(&state.archived), state.visible.intersection(&state.whole));
+            (state.visible().meet(state.archived()), state.visible().intersection(state.whole()));
         let cut = Walker::default().walk(&self.store, &archived, &stored, u64::MAX)?;
-        if cut == state.visible
-            || !state.board_heads.values().chain([&state.dependencies]).all(|heads| heads.is_subset(&cut))
+        if cut == *state.visible()
+            || !state
+                .visibility()
+                .board_heads()
+                .values()
+                .chain([state.visibility().dependencies()])
+                .all(|heads| heads.is_subset(&cut))
         {
             return Ok(false);
         }
-        // This keeps the lost entries out of `cut_before_lowering`, which an empty snapshot must reach.
-        self.state.visible = cut.clone();
-        self.record(Event::VisibleCutLowered(cut))?;
+        self.record(VisibilityEvent::LostEntriesExcluded(cut))?;
         self.frontier = Frontier::default();
         Ok(true)
     }
@@ -167,13 +169,13 @@ impl<S: Store> Replica<S> {
     /// are written off.
     pub(super) fn publish_lost_entries(&mut self, now: Time) -> Result<(), StoreError> {
         let state = &self.state;
-        let unarchived = state.visible.difference(&state.archived);
-        let lost = unarchived.difference(&state.whole);
-        if lost.is_empty() || state.is_archive || self.is_fork {
+        let unarchived = state.visible().difference(state.archived());
+        let lost = unarchived.difference(state.whole());
+        if lost.is_empty() || state.role().is_archive() || self.is_fork {
             return Ok(());
         }
         let mut followed = Vec::new();
-        self.store.scan_dots(&unarchived.intersection(&state.whole), &mut |entry| {
+        self.store.scan_dots(&unarchived.intersection(state.whole()), &mut |entry| {
             followed.extend(entry.dependencies().chain([entry.dot]).filter(|dot| unarchived.contains(*dot)))
         })?;
         if lost.is_subset(&DotSet::from_prefixes(followed)) {
@@ -183,19 +185,19 @@ impl<S: Store> Replica<S> {
         if self.exclude_lost_relay_data()? {
             return self.finish_removal();
         }
-        self.state.dependencies = self.state.dependencies.union(&DotSet::from_prefixes(lost.last_dots()));
-        let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+        self.record(VisibilityEvent::DependenciesAdded(DotSet::from_prefixes(lost.last_dots())))?;
+        let stamp = self.state.issue_stamp(now.wall_s);
         self.append_entry(stamp, None, &[]).map(drop)
     }
 
     /// On an archive, refuses a client's write while it would not follow every transaction that a recovery has restored. A
     /// tablet makes a detached commit instead, since it may not meet anyone for days.
     pub(super) fn check_own_past(&self) -> Result<(), ReplicaError> {
-        let waiting = self.state.added.recovered_transactions.difference(&self.state.visible);
+        let waiting = self.state.visibility().recovered_transactions().difference(self.state.visible());
         waiting
             .iter()
             .next()
-            .filter(|_| self.state.is_archive)
+            .filter(|_| self.state.role().is_archive())
             .map_or(Ok(()), |dot| Err(ReplicaError::OwnPastMissing(dot)))
     }
 }

@@ -1,9 +1,9 @@
 //! Restores the second copies of archived entries, and ends the refill requests that nobody waits for.
 
 use super::Replica;
-use crate::state::{Event, REFILL_RENEWAL_S, RefillRequest};
+use crate::state::{CustodyEvent, REFILL_RENEWAL_S, RefillRequest, RelayEvent};
 use crate::store::{Store, StoreError};
-use crate::{DeviceId, DotSet, Notice};
+use crate::{DeviceId, DotSet};
 
 /// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
 const REFILL_REQUEST_LIFETIME_S: u64 = 14 * 86_400;
@@ -14,45 +14,48 @@ const HOLDER_TIMEOUT_S: u64 = 14 * 86_400;
 impl<S: Store> Replica<S> {
     /// Keeps the entries `dots` of an archive for good, outside the relay budget.
     pub(super) fn pin_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
-        let (state, added) = (&self.state, dots.difference(&self.state.pinned_dots));
-        if added.is_empty() || state.is_archive {
+        let (state, added) = (&self.state, dots.difference(self.state.custody().pinned_dots()));
+        if added.is_empty() || state.role().is_archive() {
             return Ok(());
         }
         let custody_bytes =
-            self.sum_foreign_bytes(&added.intersection(&state.visible).difference(&state.archived))?;
+            self.sum_foreign_bytes(&added.intersection(state.visible()).difference(state.archived()))?;
         let foreign_bytes = self.sum_foreign_bytes(&added)?;
-        let counters = &mut self.state.counters;
-        counters.custody_bytes = counters.custody_bytes.saturating_sub(custody_bytes);
-        counters.foreign_bytes = counters.foreign_bytes.saturating_sub(foreign_bytes);
-        self.record(Event::Pinned(added))
+        self.state.release_custody_bytes(custody_bytes);
+        self.state.adjust_foreign_bytes(0, foreign_bytes);
+        self.record(CustodyEvent::Pinned(added))
     }
 
     /// Keeps a tablet's own refill request equal to the archived entries that it must keep whole and lacks. Relays
     /// would otherwise bring them trimmed, or not at all.
     pub(super) fn publish_refill_request(&mut self, wall_s: u64) -> Result<(), StoreError> {
         let state = &self.state;
-        if state.is_archive {
+        if state.role().is_archive() {
             return Ok(());
         }
-        let dots = state.select_lasting_dots(&state.archived).difference(&state.whole);
-        let published = state.neighborhood.refill_requests.get(&state.device);
+        let dots = state.select_lasting_dots(state.archived()).difference(state.whole());
+        let published = state.relay().neighborhood().refill_requests.get(&state.device());
         if published.map_or(dots.is_empty(), |request| request.dots == dots) {
             return Ok(());
         }
-        self.record_refill_request(state.device, wall_s, dots)
+        self.record_refill_request(state.device(), wall_s, dots)
     }
 
     /// Renews this device's request. Replaces one whose device is revoked, or has not renewed it, by a later empty one,
     /// since other relays would send a removed one back.
     pub(super) fn maintain_refill_requests(&mut self, wall_s: u64) -> Result<(), StoreError> {
-        let requests = self.state.neighborhood.refill_requests.clone().into_iter();
+        let requests = self.state.relay().neighborhood().refill_requests.clone().into_iter();
         for (device, RefillRequest { time_s, dots }) in
             requests.filter(|(_, request)| !request.dots.is_empty())
         {
-            let is_own = device == self.state.device;
-            let is_revoked = !is_own && self.state.notices.contains_key(&Notice::Revocation { device });
-            let age_s =
-                self.state.added.refill_arrivals_s.get(&device).map(|arrival_s| arrival_s.abs_diff(wall_s));
+            let is_own = device == self.state.device();
+            let is_revoked = !is_own && self.state.notices().is_revoked(device);
+            let age_s = self
+                .state
+                .relay()
+                .refill_arrivals_s()
+                .get(&device)
+                .map(|arrival_s| arrival_s.abs_diff(wall_s));
             if is_own && age_s >= Some(REFILL_RENEWAL_S) {
                 self.record_refill_request(
                     device,
@@ -62,7 +65,7 @@ impl<S: Store> Replica<S> {
             } else if is_revoked || age_s >= Some(REFILL_REQUEST_LIFETIME_S) {
                 self.record_refill_request(device, time_s.saturating_add(1), DotSet::new())?;
             } else if age_s.is_none() {
-                self.record(Event::RefillRequestDated(device, wall_s))?;
+                self.record(RelayEvent::RefillRequestDated(device, wall_s))?;
             }
         }
         self.remove_absent_holders(wall_s)?;
@@ -70,14 +73,15 @@ impl<S: Store> Replica<S> {
     }
 
     fn remove_absent_holders(&mut self, wall_s: u64) -> Result<(), StoreError> {
-        for holder in self.state.added.copy_holders.list_holders() {
+        for holder in self.state.custody().copy_holders().list_holders() {
             if self
                 .state
-                .meetings
+                .freshness()
+                .meetings()
                 .get(&holder)
                 .is_none_or(|(met_s, _)| met_s.abs_diff(wall_s) >= HOLDER_TIMEOUT_S)
             {
-                self.record(Event::CopyHolderRemoved(holder))?;
+                self.record(CustodyEvent::CopyHolderRemoved(holder))?;
             }
         }
         Ok(())
@@ -89,6 +93,6 @@ impl<S: Store> Replica<S> {
         time_s: u64,
         dots: DotSet,
     ) -> Result<(), StoreError> {
-        self.record(Event::RefillRequested(device, RefillRequest { time_s, dots }))
+        self.record(RelayEvent::RefillRequested(device, RefillRequest { time_s, dots }))
     }
 }

@@ -10,7 +10,7 @@ use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{
     BoardMap, Slot, SlotData, Tallies, add_wall_time, build_repair, collect_slices, slice_item_ids,
 };
-use crate::state::Event;
+use crate::state::RepairEvent;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
 
@@ -53,7 +53,7 @@ impl<S: Store> Replica<S> {
             if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }
-            let inconsistencies = self.task_index.update(&self.state.boards);
+            let inconsistencies = self.task_index.update(self.state.boards());
             if !inconsistencies.is_empty() {
                 self.downloads.record_repair();
             }
@@ -72,8 +72,9 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         // A repair would copy the keys and values of written-off entries, so such a step waits for the rebase.
-        let may_undo_step = self.downloads.may_undo_step(now) || self.state.shows_written_off();
-        if self.state.is_archive || !self.writes_repairs() || !may_undo_step {
+        let may_undo_step =
+            self.downloads.may_undo_step(now) || self.state.replacements().shows_written_off();
+        if self.state.role().is_archive() || !self.writes_repairs() || !may_undo_step {
             let has_worked = self.extend_visible_cut()?;
             if !has_worked {
                 self.downloads.record_catch_up();
@@ -86,7 +87,7 @@ impl<S: Store> Replica<S> {
         let has_worked = self.extend_visible_cut()?;
         if self.mark_provisional_boards()?
             || !std::mem::take(&mut self.has_unchecked_changes)
-            || self.task_index.update(&self.state.boards).is_empty()
+            || self.task_index.update(self.state.boards()).is_empty()
         {
             return Ok(has_worked);
         }
@@ -94,7 +95,7 @@ impl<S: Store> Replica<S> {
         self.journal_record.truncate(record_length);
         self.changes.truncate(change_count);
         // The index must find the conflict again when the step returns.
-        self.task_index.update(&self.state.boards);
+        self.task_index.update(self.state.boards());
         self.downloads.record_repair();
         self.downloads.has_undone_step = true;
         Ok(false)
@@ -103,7 +104,7 @@ impl<S: Store> Replica<S> {
     /// Repairs the due slots on `boards`, which this device is about to leave.
     pub(super) fn repair_boards(&mut self, boards: &BoardSet) -> Result<(), StoreError> {
         self.repair_inconsistent_tasks()?;
-        let states = boards.iter().filter_map(|board| Some((board, self.state.boards.get(&board)?)));
+        let states = boards.iter().filter_map(|board| Some((board, self.state.boards().get(&board)?)));
         let names: Vec<SlotName> = states
             .flat_map(|(board, state)| state.due_items().map(move |id| (board, id.to_owned())))
             .filter(|name| self.needs_own_repair(name))
@@ -115,43 +116,49 @@ impl<S: Store> Replica<S> {
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         self.repair_inconsistent_tasks()?;
         if !self.writes_repairs()
-            || self.state.shows_written_off()
+            || self.state.replacements().shows_written_off()
             || self.downloads.is_open(Download::Other, now)
         {
             return Ok(false);
         }
         self.schedule_repairs(now)?;
-        let archive_meetings = self.state.meetings.values().filter(|(_, is_archive)| *is_archive);
+        let archive_meetings =
+            self.state.freshness().meetings().values().filter(|(_, is_archive)| *is_archive);
         let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).max();
         let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, now.wall_s);
-        let deadlines = self.state.repair_deadlines.iter().filter(|(_, deadline)| has_passed(**deadline));
+        let deadlines =
+            self.state.repairs().deadlines().iter().filter(|(_, deadline)| has_passed(**deadline));
         let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(MAX_SLOT_COUNT).collect();
         if names.is_empty() {
             return Ok(false);
         }
-        self.record(Event::RepairsScheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
-        let earlier = self.state.boards.clone();
+        self.record(RepairEvent::Scheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
+        let earlier = self.state.boards().clone();
         self.repair_due_slots(&names)?;
         // Repeating a repair that has changed nothing would occupy the writer for good.
         let deadline_s = Some(now.wall_s.saturating_add(MIN_REPAIR_DELAY_S));
         let unrepaired =
-            names.into_iter().filter(|name| has_same_due_slots(&earlier, &self.state.boards, name));
+            names.into_iter().filter(|name| has_same_due_slots(&earlier, self.state.boards(), name));
         let delayed: Vec<_> = unrepaired.map(|name| (name, deadline_s)).collect();
         if !delayed.is_empty() {
-            self.record(Event::RepairsScheduled(delayed))?;
+            self.record(RepairEvent::Scheduled(delayed))?;
         }
         Ok(true)
     }
 
     pub(super) fn writes_repairs(&self) -> bool {
-        !self.state.is_gateway() && !self.is_fork
+        !self.state.role().is_gateway() && !self.is_fork
     }
 
     fn repair_due_slots(&mut self, names: &[SlotName]) -> Result<(), StoreError> {
         let mut slots = Vec::new();
         for (board, id) in names {
-            let named =
-                self.state.boards.get(board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
+            let named = self
+                .state
+                .boards()
+                .get(board)
+                .into_iter()
+                .flat_map(|state| state.slots_with_id(id.as_bytes()));
             slots.extend(named.filter(|slot| slot.is_due()).map(|slot| (*board, slot.clone())));
         }
         // The index must know the local commits too.
@@ -166,7 +173,7 @@ impl<S: Store> Replica<S> {
         loop {
             let is_unrepaired = |(board, slot): &&(BoardId, Slot)| {
                 !slot.is_due()
-                    || self.state.boards[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
+                    || self.state.boards()[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
             };
             slots.retain(is_unrepaired);
             slots.extend(remaining.by_ref().filter(is_unrepaired).take(MAX_SLOT_COUNT - slots.len()));
@@ -176,7 +183,7 @@ impl<S: Store> Replica<S> {
             }
             let slices = loop {
                 let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
-                let slices = build_repair(&self.state.boards, &self.task_index, keys);
+                let slices = build_repair(self.state.boards(), &self.task_index, keys);
                 match slices.iter().map(|(_, slice)| slice.len()).sum() {
                     ..=MAX_REPAIR_LENGTH => break slices,
                     _ if count > 1 => count /= 2,
@@ -197,10 +204,10 @@ impl<S: Store> Replica<S> {
         mut slices: Vec<(BoardId, Vec<u8>)>,
         slot_count: usize,
     ) -> Result<(), StoreError> {
-        self.state.counters.repair_count += slot_count as u64;
+        self.state.count_repairs(slot_count);
         // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
-        let stamp = self.state.counters.clock.issue_successor();
-        add_wall_time(&mut slices, stamp, self.state.volatile.wall_s.unwrap_or(u64::MAX));
+        let stamp = self.state.issue_successor();
+        add_wall_time(&mut slices, stamp, self.state.freshness().wall_s().unwrap_or(u64::MAX));
         self.has_unchecked_changes = true;
         self.append_entry(stamp, None, &slices).map(drop)
     }
@@ -209,15 +216,16 @@ impl<S: Store> Replica<S> {
     fn schedule_repairs(&mut self, now: Time) -> Result<(), StoreError> {
         let (mut newly_due, mut updates) = (BTreeSet::<SlotName>::new(), Vec::new());
         for board in std::mem::take(&mut self.unchecked_boards).iter() {
-            let due_items = self.state.boards.get(&board).into_iter().flat_map(|slots| slots.due_items());
+            let due_items = self.state.boards().get(&board).into_iter().flat_map(|slots| slots.due_items());
             newly_due.extend(due_items.map(|item| (board, item.to_owned())));
-            let scheduled = self.state.repair_deadlines.range((board, String::new())..).map(|(slot, _)| slot);
+            let scheduled =
+                self.state.repairs().deadlines().range((board, String::new())..).map(|(slot, _)| slot);
             let no_longer_due =
                 scheduled.take_while(|slot| slot.0 == board).filter(|slot| !newly_due.remove(*slot));
             updates.extend(no_longer_due.map(|slot| (slot.clone(), None)));
         }
         let mut authored = newly_due.clone();
-        if !self.state.is_archive {
+        if !self.state.role().is_archive() {
             authored.retain(|name| self.needs_own_repair(name));
             authored = self.select_authored(&authored)?;
         }
@@ -229,22 +237,22 @@ impl<S: Store> Replica<S> {
             };
             updates.push((slot, Some(deadline_s)));
         }
-        if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
+        if updates.is_empty() { Ok(()) } else { self.record(RepairEvent::Scheduled(updates)) }
     }
 
     /// See [`SlotData::needs_verdict`].
     fn needs_verdict(&self, (board, id): &SlotName) -> bool {
-        self.state.boards[board].slots_with_id(id.as_bytes()).any(|slot| slot.parse().needs_verdict(*board))
+        self.state.boards()[board].slots_with_id(id.as_bytes()).any(|slot| slot.parse().needs_verdict(*board))
     }
 
     /// Whether no archive is known, or a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most
     /// other slots are due only because of duplicate repairs.
     fn needs_own_repair(&self, (board, id): &SlotName) -> bool {
-        self.state.archived.is_empty()
-            || self.state.boards[board].slots_with_id(id.as_bytes()).any(|slot| {
+        self.state.archived().is_empty()
+            || self.state.boards()[board].slots_with_id(id.as_bytes()).any(|slot| {
                 let data = slot.parse();
                 (data.has_departed(*board) && !data.content.fields.is_empty())
-                    || slot.can_add_verdict(*board, &self.state.boards)
+                    || slot.can_add_verdict(*board, self.state.boards())
             })
     }
 
@@ -255,7 +263,7 @@ impl<S: Store> Replica<S> {
         if slots.is_empty() {
             return Ok(authored);
         }
-        let unarchived = self.state.select_own_dots(&self.state.visible).difference(&self.state.archived);
+        let unarchived = self.state.select_own_dots(self.state.visible()).difference(self.state.archived());
         let keep_latest = |range: DotRange| DotRange {
             first: range.first.max(range.last.saturating_sub(AUTHOR_HISTORY_COUNT)),
             ..range

@@ -3,11 +3,11 @@
 
 use super::Replica;
 use crate::items::Slot;
-use crate::state::{BoardSource, Defect, Event, State};
+use crate::state::{BoardSource, Defect, SnapshotEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet};
 
-/// The fields of an [`Event::Installed`].
+/// The fields of an [`VisibilityEvent::Installed`].
 type Installation = (Vec<(BoardId, BoardSource)>, DotSet);
 
 impl<S: Store> Replica<S> {
@@ -24,10 +24,12 @@ impl<S: Store> Replica<S> {
         }
         self.births.record_installation(&self.state, &boards);
         let truncated = self.find_truncated_snapshots(&boards, &added)?;
-        self.record(match truncated.is_empty() {
-            true => Event::Installed { boards, added },
-            false => Event::SnapshotsDropped { staged: truncated, retained: BoardSet::default() },
-        })?;
+        match truncated.is_empty() {
+            true => self.record(VisibilityEvent::Installed { boards, added })?,
+            false => {
+                self.record(SnapshotEvent::Dropped { staged: truncated, retained: BoardSet::default() })?
+            }
+        }
         Ok(true)
     }
 
@@ -40,51 +42,54 @@ impl<S: Store> Replica<S> {
     ) -> Result<BoardSet, StoreError> {
         let state = &self.state;
         let is_defective = |&&(board, source): &&(BoardId, BoardSource)| {
-            source == BoardSource::Staged && state.replacements.get_defect(board, source).is_some()
+            source == BoardSource::Staged && state.replacements().get_defect(board, source).is_some()
         };
         let defective: BoardSet = sources.iter().filter(is_defective).map(|(board, _)| *board).collect();
-        let checked = defective.difference(&state.select_withheld_boards(&defective));
+        let checked = defective.difference(&state.replacements().select_withheld_boards(&defective));
         if checked.is_empty() {
             return Ok(checked);
         }
         let mut trial = state.clone();
-        trial
-            .apply_event(Event::Installed { boards: sources.to_vec(), added: added.clone() }, &self.store)?;
+        trial.apply_event(
+            VisibilityEvent::Installed { boards: sources.to_vec(), added: added.clone() }.into(),
+            &self.store,
+        )?;
         let is_created = |slot: &Slot| slot.parse().content.created != Default::default();
         let is_truncated = |board: &BoardId| {
-            let is_provisional = [BoardSource::Shown, BoardSource::Staged]
-                .into_iter()
-                .any(|source| state.replacements.get_defect(*board, source) == Some(Defect::ProvisionalIds));
+            let is_provisional = [BoardSource::Shown, BoardSource::Staged].into_iter().any(|source| {
+                state.replacements().get_defect(*board, source) == Some(Defect::ProvisionalIds)
+            });
             let has_final_key = |slot: &Slot| !(is_provisional && slot.key().birth.is_from_earlier_release());
-            let mut items = state.boards[board]
+            let mut items = state.boards()[board]
                 .slots()
                 .filter(|slot| slot.is_located() && is_created(slot) && has_final_key(slot));
-            items.any(|slot| !trial.boards[board].get_slot_by_key(slot.key()).is_some_and(is_created))
+            items.any(|slot| !trial.boards()[board].get_slot_by_key(slot.key()).is_some_and(is_created))
         };
-        let checked = checked.difference(&state.find_boards_with_void_copies(&trial.visible));
+        let checked = checked.difference(&state.find_boards_with_void_copies(trial.visible()));
         Ok(checked.iter().filter(is_truncated).collect())
     }
 }
 
 /// Takes all active boards to the cut of their staged snapshots.
 fn plan_rebase(state: &State) -> Option<Installation> {
-    if !state.has_begun_rebase() {
+    if !state.snapshot_needs().has_begun_rebase() {
         return None;
     }
-    let cut = state.find_rebase_cut();
-    let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
-    if !replaced.is_subset(state.snapshots.get_complete_boards())
-        || (added.is_empty() && !state.shows_written_off())
-        || !added.difference(&state.archived).is_subset(&state.whole)
+    let cut = state.snapshot_needs().find_rebase_cut();
+    let (added, replaced) =
+        (cut.difference(state.visible()), state.snapshot_needs().find_boards_to_replace(&cut));
+    if !replaced.is_subset(state.snapshots().get_complete_boards())
+        || (added.is_empty() && !state.replacements().shows_written_off())
+        || !added.difference(state.archived()).is_subset(state.whole())
     {
         return None;
     }
-    let mut sources = state.choose_snapshots(&replaced, &cut);
+    let mut sources = state.snapshot_needs().choose_snapshots(&replaced, &cut);
     if sources.len() < replaced.len() {
         return None;
     }
-    let rebuilt = state.find_boards_to_rebuild(&cut);
-    for board in state.active.difference(&replaced).iter() {
+    let rebuilt = state.snapshot_needs().find_boards_to_rebuild(&cut);
+    for board in state.active().difference(&replaced).iter() {
         sources.push((board, if rebuilt.contains(board) { BoardSource::Log } else { BoardSource::Shown }));
     }
     Some((sources, added))
@@ -92,13 +97,18 @@ fn plan_rebase(state: &State) -> Option<Installation> {
 
 /// Replaces each marked board that has a source without a defect, unless another board of its group has none.
 fn plan_at_visible_cut(state: &State) -> Option<Installation> {
-    let marked = state.collect_defective_boards().union(&state.select_withheld_boards(&state.active));
+    let marked =
+        state.collect_defective_boards().union(&state.replacements().select_withheld_boards(state.active()));
     // An archive may have the reissue of a written-off entry. A rebase shows that in the step which removes the original.
-    if marked.is_empty() || (state.shows_written_off() && !state.is_archive && !state.archived.is_empty()) {
+    if marked.is_empty()
+        || (state.replacements().shows_written_off()
+            && !state.role().is_archive()
+            && !state.archived().is_empty())
+    {
         return None;
     }
-    let rebuilt = state.find_rebuildable_boards(&marked, &state.visible);
-    let ready = rebuilt.union(&state.find_ready_replacements());
+    let rebuilt = state.find_rebuildable_boards(&marked, state.visible());
+    let ready = rebuilt.union(&state.snapshot_needs().find_ready_replacements());
     let incomplete = state.list_replacement_groups().into_iter().filter(|group| !group.is_subset(&ready));
     let boards = ready.difference(&BoardSet::union_all(incomplete));
     let get_source = |board| if rebuilt.contains(board) { BoardSource::Log } else { BoardSource::Staged };

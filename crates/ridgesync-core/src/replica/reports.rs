@@ -1,11 +1,11 @@
 //! Stores the reports of other devices, and what has become of them.
 
 use super::Replica;
-use crate::arrivals::load_row;
-use crate::peer_cache::CacheKey;
-use crate::serialization::serialize;
-use crate::state::{Age, Event, Profile, ProfileSummary, Report, StoredReport};
+use crate::state::arrivals::load_row;
+use crate::state::{ArchiveTime, FreshnessEvent, Profile, ProfileSummary, Report, StoredReport};
+use crate::store::peer_cache::CacheKey;
 use crate::store::{Store, StoreError, Table};
+use crate::types::serialization::serialize;
 use crate::{BoardSet, DeviceId};
 
 impl<S: Store> Replica<S> {
@@ -16,20 +16,23 @@ impl<S: Store> Replica<S> {
         profile: Option<Profile>,
         wall_s: u64,
     ) -> Result<(), StoreError> {
-        if !report.path.is_empty() && Age::is_future_time(report.contact_s, wall_s) {
-            // A wrong clock has dated the contact, which is only known to follow the age of the device's boards.
-            let earliest_s = report.age.and_then(Age::get_shown_time_s).filter(|&time_s| time_s <= wall_s);
+        if !report.path.is_empty() && ArchiveTime::is_future_time(report.contact_s, wall_s) {
+            // A wrong clock has dated the contact, which is only known to follow the archive time of the device's boards.
+            let earliest_s = report
+                .archive_time
+                .and_then(ArchiveTime::get_shown_time_s)
+                .filter(|&time_s| time_s <= wall_s);
             let Some(earliest_s) = earliest_s else { return Ok(()) };
             report.contact_s = earliest_s;
         }
         report.contact_s = if report.path.is_empty() { wall_s } else { report.contact_s.min(wall_s) };
-        let (device, known) = (report.device, self.state.reports.get(&report.device));
+        let (device, known) = (report.device, self.state.freshness().reports().get(&report.device));
         let is_outdated = known.is_some_and(|known| {
             let is_later =
                 known.report.get_version() > report.get_version() && known.report.contact_s <= wall_s;
             is_later && !report.path.is_empty()
         });
-        if is_outdated || device == self.state.device {
+        if is_outdated || device == self.state.device() {
             return Ok(());
         }
         let mut stored = StoredReport {
@@ -46,10 +49,10 @@ impl<S: Store> Replica<S> {
             stored.profile = Some(ProfileSummary { hash, name, release, board_count });
             self.store_reported_boards(device, Some(&boards))?;
         }
-        self.record(Event::ReportStored(device, Some(Box::new(stored))))?;
+        self.record(FreshnessEvent::ReportStored(device, Some(Box::new(stored))))?;
         let Some(evicted) = self.state.find_evicted_report() else { return Ok(()) };
         self.store_reported_boards(evicted, None)?;
-        self.record(Event::ReportStored(evicted, None))
+        self.record(FreshnessEvent::ReportStored(evicted, None))
     }
 
     /// Notes that a peer has stored `report`. If it lacks the profile, the report is sent again with that.
@@ -59,12 +62,14 @@ impl<S: Store> Replica<S> {
         is_archive: bool,
         has_profile: bool,
     ) -> Result<(), StoreError> {
-        let Some(mut stored) = self.state.reports.get(&report.device).cloned() else { return Ok(()) };
+        let Some(mut stored) = self.state.freshness().reports().get(&report.device).cloned() else {
+            return Ok(());
+        };
         stored.is_delivered |= has_profile && stored.report == *report;
         if is_archive {
             stored.archived_profile_hash = has_profile.then_some(report.profile_hash);
         }
-        self.record(Event::ReportStored(report.device, Some(Box::new(stored))))
+        self.record(FreshnessEvent::ReportStored(report.device, Some(Box::new(stored))))
     }
 
     fn store_reported_boards(

@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
-use crate::serialization::serialize;
 use crate::store::{Store, StoreError, Table};
+use crate::types::serialization::serialize;
 use crate::{BoardId, Dot, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
@@ -103,7 +103,7 @@ impl<S: Store> Replica<S> {
         request_id: &str,
         board: BoardId,
     ) -> Result<(), StoreError> {
-        let stamp = self.state.counters.clock.issue_stamp(self.wall_s);
+        let stamp = self.state.issue_stamp(self.wall_s);
         self.append_entry(stamp, Some(hash_board_request(request_id)), &[(board, Vec::new())]).map(drop)
     }
 

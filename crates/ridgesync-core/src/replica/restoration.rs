@@ -67,7 +67,7 @@ impl<S: Store> Replica<S> {
         if self.redirect_operations()? {
             return Ok(true);
         }
-        if !(self.state.is_archive || self.state.archived.is_empty()) || !self.writes_repairs() {
+        if !(self.state.role().is_archive() || self.state.archived().is_empty()) || !self.writes_repairs() {
             self.restoration.reset(DotSet::new());
             return Ok(false);
         }
@@ -75,8 +75,8 @@ impl<S: Store> Replica<S> {
         if self.restoration.redirections.is_running() {
             return Ok(false);
         }
-        if self.restoration.write_offs != self.state.applied_write_offs {
-            self.restoration.reset(self.state.applied_write_offs.clone());
+        if self.restoration.write_offs != *self.state.notices().applied_write_offs() {
+            self.restoration.reset(self.state.notices().applied_write_offs().clone());
         }
         Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
     }
@@ -85,7 +85,7 @@ impl<S: Store> Replica<S> {
     /// search of a long log, which would delay every commit.
     pub(super) fn restore_staged_slots(&mut self) -> Result<(), StoreError> {
         self.redirect_operations()?;
-        if let Some(wall_s) = self.state.volatile.wall_s.filter(|_| self.restoration.search.is_none()) {
+        if let Some(wall_s) = self.state.freshness().wall_s().filter(|_| self.restoration.search.is_none()) {
             let now = Time { wall_s, ..Time::default() };
             // The first call can end after linking orphans.
             if self.repair_orphans(now)? {
@@ -97,7 +97,7 @@ impl<S: Store> Replica<S> {
 
     /// Repairs the changed slots that are orphans, and queues those that need the log. Returns whether it wrote an entry.
     fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        let boards = self.state.boards.clone();
+        let boards = self.state.boards().clone();
         let earlier = std::mem::replace(&mut self.restoration.examined_boards, boards.clone());
         let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
@@ -110,10 +110,11 @@ impl<S: Store> Replica<S> {
                 return;
             }
             let has_write_offs = self.may_lack_operations((board, slot.key()));
-            let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
+            let is_orphan = (self.state.role().is_archive()
+                || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
-            let needs_log = if self.state.is_archive {
+            let needs_log = if self.state.role().is_archive() {
                 needs_restoration(&boards, board, slot)
                     || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
                     || (has_write_offs && may_have_unmarked_substitute(slot, get_earlier_slot()))
@@ -145,19 +146,20 @@ impl<S: Store> Replica<S> {
 
     /// Whether a written-off entry or a void copy may have written the item of `key` on `board`. Both leave the same gaps.
     fn may_lack_operations(&self, (board, key): (BoardId, ItemKey<'_>)) -> bool {
-        !self.state.applied_write_offs.is_empty() || self.state.get_exclusion().has_write(board, key)
+        !self.state.notices().applied_write_offs().is_empty()
+            || self.state.get_exclusion().has_write(board, key)
     }
 
     /// Repairs the slot of `key` on `board` if it is still an orphan. Returns whether it wrote an entry.
     fn repair_orphan(&mut self, (board, key): (BoardId, ItemKey<'_>), now: Time) -> Result<bool, StoreError> {
-        let (boards, has_write_offs) = (&self.state.boards, self.may_lack_operations((board, key)));
+        let (boards, has_write_offs) = (self.state.boards(), self.may_lack_operations((board, key)));
         let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
         let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
             return Ok(false);
         };
         let slices = build_orphan_repair(boards, &self.task_index, (board, slot), now.wall_s);
         if !slices.is_empty() {
-            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+            let stamp = self.state.issue_stamp(now.wall_s);
             self.append_and_repair(stamp, &slices)?;
         }
         Ok(!slices.is_empty())
@@ -209,12 +211,13 @@ impl<S: Store> Replica<S> {
 
     /// Adds some of the visible entries that it lacks to `search`. Returns whether it has them all.
     fn continue_search(&self, search: &mut LogSearch) -> Result<bool, StoreError> {
-        if search.excluded != *self.state.get_excluded_dots() {
-            (search.excluded, search.scanned) = (self.state.get_excluded_dots().clone(), DotSet::new());
+        if search.excluded != *self.state.replacements().excluded_dots() {
+            (search.excluded, search.scanned) =
+                (self.state.replacements().excluded_dots().clone(), DotSet::new());
             search.operations.values_mut().for_each(Vec::clear);
         }
         let exclusion = self.state.get_exclusion();
-        let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
+        let unscanned = self.state.visible().intersection(self.state.whole()).difference(&search.scanned);
         let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
         self.store.scan_entries(&ranges, &mut |entry| {
             for (board, slice) in entry.slices() {
@@ -233,7 +236,7 @@ impl<S: Store> Replica<S> {
 
     fn find_overruled_delete(&self, target @ (board, key): (BoardId, ItemKey<'_>)) -> Option<Stamp> {
         find_overruled_delete(
-            &self.state.boards,
+            self.state.boards(),
             target,
             self.state.get_exclusion().find_arrival(board, key)?,
         )
@@ -247,7 +250,7 @@ impl<S: Store> Replica<S> {
         now: Time,
     ) -> Result<(), StoreError> {
         let Some(delete_stamp) = self.find_overruled_delete(target) else { return Ok(()) };
-        let repair = build_undeletion(&self.state.boards, target, delete_stamp, log, |edit, deletes| {
+        let repair = build_undeletion(self.state.boards(), target, delete_stamp, log, |edit, deletes| {
             let outside = select_outside_past(&self.store, edit, deletes, &mut { u64::MAX });
             outside.map(|outside| outside.is_some_and(|outside| outside.is_empty()))
         })?;
@@ -264,15 +267,16 @@ impl<S: Store> Replica<S> {
         log: &[LoggedOperation<'_>],
         is_log_complete: bool,
     ) -> Restoration {
-        let has_write_offs = !self.state.applied_write_offs.is_empty() && !self.state.shows_written_off();
+        let has_write_offs = !self.state.notices().applied_write_offs().is_empty()
+            && !self.state.replacements().shows_written_off();
         let extent = match (is_log_complete, has_write_offs) {
             (true, _) => LogExtent::Complete,
             (false, true) => LogExtent::PartialWithWriteOffs,
             (false, false) => LogExtent::Partial,
         };
-        match self.state.is_archive {
-            true => build_restoration(&self.state.boards, target, log, extent),
-            false => build_value_restoration(&self.state.boards, target, log, extent),
+        match self.state.role().is_archive() {
+            true => build_restoration(self.state.boards(), target, log, extent),
+            false => build_value_restoration(self.state.boards(), target, log, extent),
         }
     }
 
@@ -292,9 +296,9 @@ impl<S: Store> Replica<S> {
         log: impl Iterator<Item = LoggedOperation<'a>>,
     ) -> bool {
         let state = &self.state;
-        let slots = state.boards.values().flat_map(|slots| slots.slots_with_id(key.id));
-        state.is_archive
-            && !(state.lacks_archived_entries() || state.shows_written_off())
+        let slots = state.boards().values().flat_map(|slots| slots.slots_with_id(key.id));
+        state.role().is_archive()
+            && !(state.lacks_archived_entries() || state.replacements().shows_written_off())
             && slots.map(|slot| slot.tallies().slice_count).sum::<u64>()
                 == log.filter(|logged| !logged.operation.effect.is_addition()).count() as u64
     }
@@ -303,12 +307,13 @@ impl<S: Store> Replica<S> {
     /// write-off any archived entry can belong to it.
     fn is_log_complete(&self) -> bool {
         let state = &self.state;
-        state.visible.is_subset(&state.whole)
-            && (state.applied_write_offs.is_empty() || state.archived.is_subset(&state.visible))
+        state.visible().is_subset(state.whole())
+            && (state.notices().applied_write_offs().is_empty()
+                || state.archived().is_subset(state.visible()))
     }
 
     fn append_restoration(&mut self, slices: &mut [(BoardId, Vec<u8>)], now: Time) -> Result<(), StoreError> {
-        let stamp = self.state.counters.clock.issue_successor();
+        let stamp = self.state.issue_successor();
         add_wall_time(slices, stamp, now.wall_s);
         self.append_and_repair(stamp, slices)
     }

@@ -16,31 +16,6 @@ impl<S: Store> Replica<S> {
 
     /// Replaces parts of the state by equal parts of `other`. Their memory is freed after the next flush.
     pub fn share_memory(&mut self, other: &View) {
-        let (state, mut other) = (&mut self.state, State::clone(&other.0));
-        if state.directory == other.directory
-            && !state.names.ptr_eq(&other.names)
-            && state.names == other.names
-        {
-            state.names = other.names.clone();
-        }
-        let mut others = Vec::new();
-        other.visit_sets(|set| others.push(set.clone()));
-        state.visit_sets(|set| {
-            if let Some(equal) = others.iter().find(|other| **other == *set) {
-                *set = equal.clone();
-            }
-        });
-        let find_slots =
-            |board| other.boards.get(&board).or_else(|| Some(&other.snapshots.get_staged(board)?[0].slots));
-        for (&board, slots) in &state.boards.clone() {
-            if let Some(shared) = find_slots(board).and_then(|other| slots.share_slots(other)) {
-                state.boards.insert(board, shared);
-            }
-        }
-        for (&board, pieces) in &state.snapshots.staged.clone() {
-            if let Some(shared) = find_slots(board).and_then(|other| pieces[0].slots.share_slots(other)) {
-                state.snapshots.staged[&board][0].slots = shared;
-            }
-        }
+        self.state.share_memory(&other.0);
     }
 }

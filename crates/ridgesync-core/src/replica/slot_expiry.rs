@@ -23,8 +23,10 @@ impl<S: Store> Replica<S> {
     /// On an archive, writes at most one entry of expiries, once another device stores the previous one. Returns whether
     /// it had that turn.
     pub(super) fn expire_some_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        let has_turn =
-            self.expiry.last_entry.is_none_or(|dot| !self.state.collect_unforwarded().contains(dot));
+        let has_turn = self
+            .expiry
+            .last_entry
+            .is_none_or(|dot| !self.state.custody().collect_unforwarded().contains(dot));
         if has_turn {
             self.write_expiries(now, MAX_SCANNED_COUNT)?;
         }
@@ -49,14 +51,14 @@ impl<S: Store> Replica<S> {
         let (state, horizon_s) = (&self.state, now.wall_s.saturating_sub(self.config.retention_s));
         self.expiry.has_backlog = false;
         // Two archives would each write the same expiries.
-        let mut earlier_devices = state.meetings.range(..state.device);
-        if !state.is_archive
+        let mut earlier_devices = state.freshness().meetings().range(..state.device());
+        if !state.role().is_archive()
             || earlier_devices.any(|(_, &(met_s, is_archive))| is_archive && met_s > horizon_s)
         {
             return Ok(false);
         }
         let (mut slices, mut length, mut scanned_count) = (Vec::new(), 0, 0);
-        let next_board = state.boards.range(self.expiry.next_board..).find_map(|(&board, slots)| {
+        let next_board = state.boards().range(self.expiry.next_board..).find_map(|(&board, slots)| {
             if scanned_count >= max_scanned_count {
                 return Some(board);
             }
@@ -77,7 +79,7 @@ impl<S: Store> Replica<S> {
         self.expiry.next_board = next_board.unwrap_or_default();
         self.expiry.has_backlog = length > MAX_EXPIRY_LENGTH;
         if !slices.is_empty() {
-            let stamp = self.state.counters.clock.issue_successor();
+            let stamp = self.state.issue_successor();
             self.expiry.last_entry = Some(self.append_entry(stamp, None, &slices)?);
         }
         Ok(next_board.is_some())

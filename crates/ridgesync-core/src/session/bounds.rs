@@ -4,7 +4,7 @@
 
 use super::channel::{Channel, Inputs, Peer};
 use super::wire::Message;
-use crate::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
+use crate::items::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
 use crate::{Delivery, DotSet, Stamp};
 
 /// Rows cannot resume. Until a side is synced it sends this many, and one more for each `BYTES_PER_ROW` of the session.
@@ -51,7 +51,7 @@ impl Channel {
         let lacks_entries = || {
             let inventory = peer.and_then(|peer| peer.inventory.as_ref());
             inventory.is_some_and(|inventory| {
-                !inputs.state.added.archived_bounds.cut.is_subset(&inventory.visible)
+                !inputs.state.remote().archived_bounds().cut.is_subset(&inventory.visible)
             })
         };
         if !inputs.config.is_peer_archive || self.bounds.sent.is_some() || lacks_entries() {
@@ -108,7 +108,7 @@ impl Channel {
     fn build_bounds_delivery(&self, is_forced: bool, inputs: &Inputs<'_>) -> Option<Delivery> {
         let StatedBounds { bounds, cut } = self.bounds.received.clone()?;
         let stated = BoundedCut { cut: cut.unwrap_or_else(|| self.bounds.named_cut.clone()), bounds };
-        (is_forced || inputs.state.added.archived_bounds.is_improved_by(&stated))
+        (is_forced || inputs.state.remote().archived_bounds().is_improved_by(&stated))
             .then_some(Delivery::StampBounds(stated))
     }
 
@@ -130,15 +130,15 @@ impl Channel {
         }
         let (own_count, mut row_count) =
             (bounds.count_rows_after(now.wall_s), bounds.count_rows_after(earlier_s));
-        if state.is_archive && row_count > own_count + MAX_DISPUTED_ROW_COUNT {
+        if state.role().is_archive() && row_count > own_count + MAX_DISPUTED_ROW_COUNT {
             row_count = own_count;
         }
         let limit = self.compute_row_limit();
         self.bounds.exceeded_row_limit = (limit < row_count.min(MAX_ROW_COUNT)).then_some(limit);
         bounds.truncate_rows(row_count.min(limit));
-        let released = state.added.archived_bounds.bounds.released();
+        let released = state.remote().archived_bounds().bounds.released();
         bounds.set_released(if released.seconds() > earlier_s { released } else { Stamp::ZERO });
-        let stated = StatedBounds { bounds, cut: (!state.archived.is_subset(&cut)).then_some(cut) };
+        let stated = StatedBounds { bounds, cut: (!state.archived().is_subset(&cut)).then_some(cut) };
         let previous = self.bounds.sent.replace(stated.clone());
         if previous.as_ref() == Some(&stated) {
             return;
@@ -158,11 +158,11 @@ impl Channel {
 
 /// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks.
 fn collect_bounds(inputs: &Inputs<'_>, wall_s: u64) -> BoundedCut {
-    let (state, learned) = (inputs.state, &inputs.state.added.archived_bounds);
-    if !state.is_archive {
+    let (state, learned) = (inputs.state, inputs.state.remote().archived_bounds());
+    if !state.role().is_archive() {
         return learned.clone();
     }
     let bounds = inputs.hub.lock_visible_bounds().compute_bounds(state, inputs.store, wall_s);
-    let own = BoundedCut { cut: state.visible.to_dots(), bounds };
+    let own = BoundedCut { cut: state.visible().to_dots(), bounds };
     if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
 }

@@ -37,12 +37,12 @@ impl Inputs<'_> {
     }
 
     pub fn get_tuning(&self) -> &Tuning {
-        &self.state.volatile.tuning
+        &self.state.settings().tuning
     }
 
     /// Whether this side downloads relay data.
     pub fn is_relaying(&self) -> bool {
-        self.state.is_archive || (self.config.relay && self.state.volatile.relay_budget_bytes > 0)
+        self.state.role().is_archive() || (self.config.relay && self.state.settings().relay_budget_bytes > 0)
     }
 }
 
@@ -171,7 +171,7 @@ impl Channel {
     /// Moves the long-lived sets to the replica's present writer table. Otherwise each would keep an old table alive,
     /// and a range for each writer since.
     pub fn share_table(&mut self, peer: &mut Peer, state: &State) {
-        let table = &state.volatile.writer_table;
+        let table = state.persistence().writer_table();
         // While catch-ups queue, their uploads change the table many times a second, and most calls use none of the sets.
         let is_due =
             !std::mem::replace(&mut self.has_table, true) || self.permit.allowed >= Some(Work::Announcement);

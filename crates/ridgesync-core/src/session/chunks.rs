@@ -8,9 +8,9 @@ use super::frames::LARGE_VALUE_LENGTH;
 use super::streams::UNARCHIVED;
 use super::wire::{Chunk, Response, Stream, deserialize};
 use crate::codec::MAX_PIECE_LENGTH;
-use crate::peer_cache::CacheKey;
-use crate::serialization::serialize;
 use crate::store::StoreReader;
+use crate::store::peer_cache::CacheKey;
+use crate::types::serialization::serialize;
 use crate::{DecodeError, Delivery, DeviceId};
 
 /// A chunk needs one unbroken window, so those of a frame double from the first length to the second in each session.

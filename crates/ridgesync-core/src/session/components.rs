@@ -212,7 +212,7 @@ impl Components {
                 self.gossip.record_refill_request(archive, time_s);
                 let (request, is_direct) =
                     (RefillRequest { time_s, dots: dots.set }, archive == inputs.config.peer);
-                if inputs.state.neighborhood.accepts_refill_request(archive, &request, is_direct) {
+                if inputs.state.relay().neighborhood().accepts_refill_request(archive, &request, is_direct) {
                     channel.deliveries.push(Delivery::RefillRequest(archive, request));
                 }
             }
@@ -237,8 +237,9 @@ impl Components {
             Message::Copies(bytes) => {
                 let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?
                     .select_device(inputs.config.peer);
-                peer.news_count += u64::from(!dots.is_subset(&inputs.state.whole));
-                let is_new = inputs.config.is_peer_archive && !dots.is_subset(&inputs.state.pinned_dots);
+                peer.news_count += u64::from(!dots.is_subset(inputs.state.whole()));
+                let is_new =
+                    inputs.config.is_peer_archive && !dots.is_subset(inputs.state.custody().pinned_dots());
                 channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
             }
             Message::StampFloor { .. } | Message::StampBounds { .. } => {}
@@ -290,22 +291,24 @@ impl Components {
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
         let peer_s = channel.clocks.estimate_peer_s(inputs.now);
         for delivery in channel.deliveries[first_index..].iter_mut().filter(|_| !config.is_peer_archive) {
-            let age = match delivery {
-                Delivery::Age(age, _) => Some(age),
-                Delivery::TransferStarted(transfer) => transfer.age.as_mut(),
+            let archive_time = match delivery {
+                Delivery::ArchiveTime(archive_time, _) => Some(archive_time),
+                Delivery::TransferStarted(transfer) => transfer.archive_time.as_mut(),
                 _ => None,
             };
-            age.into_iter().for_each(|age| age.check_relayed_time(inputs.now.wall_s, peer_s));
+            archive_time
+                .into_iter()
+                .for_each(|archive_time| archive_time.check_relayed_time(inputs.now.wall_s, peer_s));
         }
         let has_deliveries = channel.deliveries.len() > first_index;
         // It precedes the entries, so that they are never stored without being pinned.
-        if config.is_peer_archive && !inputs.state.is_archive && has_deliveries {
+        if config.is_peer_archive && !inputs.state.role().is_archive() && has_deliveries {
             let dots = channel.received_dots.filter_devices(|device| device == config.peer);
             channel
                 .deliveries
                 .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Pinned(dots)));
         }
-        let download = self.fetch.describe_download(inputs.state.is_archive);
+        let download = self.fetch.describe_download(inputs.state.role().is_archive());
         // The first report replaces that of an earlier session, which may have ended within a response.
         if (has_deliveries || self.download.is_some())
             && (self.download.replace(download) != Some(download)
@@ -323,8 +326,8 @@ impl Components {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         channel.share_table(peer, inputs.state);
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
-        inputs.hub.lock_scheduler().is_gateway = inputs.state.is_gateway();
-        self.offered_boards.get_or_insert_with(|| inputs.state.unshared_boards.clone());
+        inputs.hub.lock_scheduler().is_gateway = inputs.state.role().is_gateway();
+        self.offered_boards.get_or_insert_with(|| inputs.state.directory().unshared_boards().clone());
         if !self.notices.poll_notices(inputs, peer, channel) {
             return Ok(());
         }
@@ -366,9 +369,9 @@ impl Components {
     /// Whether this is an archive that would date its boards as current, although the peer reports archived entries beyond them.
     fn has_unrecorded_gap(&self, inputs: &Inputs<'_>) -> bool {
         let state = inputs.state;
-        state.is_archive
+        state.role().is_archive()
             && self.peer.inventory.as_ref().is_some_and(|inventory| {
-                !inventory.archived.difference(&state.archived).is_subset(&state.visible)
+                !inventory.archived.difference(state.archived()).is_subset(state.visible())
             })
     }
 
@@ -380,7 +383,7 @@ impl Components {
         }
         let is_uplink = self.channel.link.is_uplink() || inputs.config.is_peer_archive;
         // A tablet always waits for an archive's `Synced`, and may have another archive to upload to.
-        let timeout_ms = if is_uplink && !inputs.state.is_archive {
+        let timeout_ms = if is_uplink && !inputs.state.role().is_archive() {
             UPLINK_SERVING_IDLE_TIMEOUT_MS
         } else {
             SERVING_IDLE_TIMEOUT_MS
@@ -427,7 +430,9 @@ impl Components {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         self.announce.poll_announcements(&mut self.serve, inputs, peer, channel)?;
         // This precedes `Synced` and the end of the peer's final check, whichever session or call has brought the entries.
-        if !channel.lifecycle.is_complete() && !peer.is_uploading && peer.confirm_dots(&inputs.state.archived)
+        if !channel.lifecycle.is_complete()
+            && !peer.is_uploading
+            && peer.confirm_dots(inputs.state.archived())
         {
             self.announce.send_inventory(false, inputs, channel)?;
         }
@@ -457,8 +462,8 @@ impl Components {
     fn poll_responses(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
         let (channel, peer, config) = (&mut self.channel, &mut self.peer, inputs.config);
         // Of two devices at most one waits for the other's entries.
-        let takes_uploads = inputs.state.is_archive
-            || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
+        let takes_uploads = inputs.state.role().is_archive()
+            || (inputs.state.role().is_gateway() && !config.is_dialer && !config.is_peer_archive);
         let downloads = OpenDownloads {
             has_data: self.fetch.is_awaiting_data(),
             has_urgent: self.fetch.is_awaiting_urgent(),
@@ -515,9 +520,9 @@ impl Components {
         let is_served_by_leader = || {
             let start_s = self.peer.hello.as_ref().map(|hello| hello.time_s);
             self.crew.has_followed
-                && start_s
-                    .zip(state.get_current_age())
-                    .is_some_and(|(start_s, age)| age.archive == config.peer && age.time_s >= start_s)
+                && start_s.zip(state.get_current_archive_time()).is_some_and(|(start_s, archive_time)| {
+                    archive_time.archive == config.peer && archive_time.time_s >= start_s
+                })
         };
         if self.fetch.has_caught_up() || is_served_by_leader() {
             channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);

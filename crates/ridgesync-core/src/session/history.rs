@@ -8,11 +8,11 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use smallvec::SmallVec;
 
-use crate::board_set::BoardFilter;
 use crate::causality::{Edge, WriterIndices, push_edges, reduce_heads};
 use crate::entry::{split_bodies, write_header, write_slices};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
+use crate::types::board_set::BoardFilter;
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, Dot, DotRange, DotSet, Entry, EntryRef, Stamp, WriterId};
 
@@ -324,7 +324,7 @@ impl SharedHistory {
         // An early return leaves the shared history empty.
         let (mut history, mut rejected) =
             (std::mem::take(&mut self.history), std::mem::take(&mut self.rejected));
-        if std::mem::replace(&mut self.removal_count, state.volatile.removal_count) != self.removal_count {
+        if std::mem::replace(&mut self.removal_count, state.log().removal_count()) != self.removal_count {
             (history, rejected) = Default::default();
         }
         let loaded = history.collect_dots();
@@ -332,7 +332,7 @@ impl SharedHistory {
         let is_covered = |set: &DotSet, range: &DotRange| {
             set.find_range(Dot::new(range.writer, range.first)).is_some_and(|found| range.last <= found.last)
         };
-        let readable = state.whole.difference(&rejected).union(&loaded);
+        let readable = state.whole().difference(&rejected).union(&loaded);
         let extended = extended.filter_ranges(|range| is_covered(&readable, range));
         let starts_loaded = |range: &DotRange| loaded.contains(Dot::new(range.writer, range.first));
         let appended = extended.filter_ranges(starts_loaded).difference(&loaded);
@@ -401,7 +401,7 @@ mod tests {
         ) {
             let entries = create_entries(&rows);
             let collect_dots = |entries: &[Entry]| entries.iter().map(|entry| entry.dot).collect::<DotSet>();
-            let state = State { whole: collect_dots(&entries), ..State::default() };
+            let state = State::from(crate::state::StateImage { whole: collect_dots(&entries), ..Default::default() });
             let mut store = MemoryStore::new();
             entries.chunks(1).try_for_each(|entry| store.put_entries(entry))?;
             let mut shared = SharedHistory { max_bytes, ..SharedHistory::default() };

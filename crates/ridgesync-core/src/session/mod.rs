@@ -82,15 +82,18 @@ impl Session {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
         let hub = hub.register();
         let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
-        let mut channel =
-            Channel::new(Link::new(&config, state.is_archive, now_ms), encoding, Arc::new(WireCodec));
-        let reassembly = Reassembly::load(context.store, config.peer, state.is_archive);
+        let mut channel = Channel::new(
+            Link::new(&config, state.role().is_archive(), now_ms),
+            encoding,
+            Arc::new(WireCodec),
+        );
+        let reassembly = Reassembly::load(context.store, config.peer, state.role().is_archive());
         let opening = Opening::start(
             &create_inputs(&config, &hub, context),
             &reassembly.list_partial_frames(),
             &mut channel,
         );
-        if !state.is_archive {
+        if !state.role().is_archive() {
             let SessionConfig { peer, is_peer_archive, .. } = config;
             let link = LinkState {
                 peer,

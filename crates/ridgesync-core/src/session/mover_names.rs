@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::channel::{Channel, Inputs, Peer};
 use super::wire::Message;
 use crate::items::{Conflict, Effect, parse_slice};
-use crate::peer_cache::CacheKey;
 use crate::state::State;
+use crate::store::peer_cache::CacheKey;
 use crate::view::ViewId;
 use crate::{Delivery, DeviceId, Entry};
 
@@ -73,7 +73,7 @@ impl MoverNames {
 
     /// Records the authors of the moves in the deliveries from `first_index` on.
     pub fn observe_deliveries(&mut self, first_index: usize, inputs: &Inputs<'_>, channel: &mut Channel) {
-        let Some(names) = self.names.as_ref().filter(|_| !inputs.state.is_archive) else { return };
+        let Some(names) = self.names.as_ref().filter(|_| !inputs.state.role().is_archive()) else { return };
         let mut found = UnnamedDevices::default();
         for delivery in &channel.deliveries[first_index..] {
             if let Delivery::Entries(entries) | Delivery::NeededEntries(entries) = delivery {
@@ -182,7 +182,7 @@ impl MoverNames {
         channel: &mut Channel,
         update: impl FnOnce(&mut UnnamedDevices),
     ) {
-        if inputs.state.is_archive {
+        if inputs.state.role().is_archive() {
             return;
         }
         let previous = self.load_devices(inputs);
@@ -216,7 +216,7 @@ impl UnnamedDevices {
     /// Adds the author of `entry` if it has a move, named or not, and records its marks.
     fn observe_entry(&mut self, entry: &Entry, state: &State) {
         for (board, slice) in entry.as_ref().slices() {
-            let is_shown = || state.active.contains(board) && !state.hidden.contains(board);
+            let is_shown = || state.active().contains(board) && !state.hidden().contains(board);
             for operation in parse_slice(slice) {
                 if let Effect::Repair { locations, .. } = &operation.effect {
                     self.has_relayed_mark |= locations.iter().any(|key| key.is_superseded) && !is_shown();
@@ -230,6 +230,6 @@ impl UnnamedDevices {
 }
 
 fn has_lost_move(state: &State) -> bool {
-    let mut conflicts = state.boards.iter().flat_map(|(board, slots)| slots.list_conflicts(*board));
+    let mut conflicts = state.boards().iter().flat_map(|(board, slots)| slots.list_conflicts(*board));
     conflicts.any(|conflict| matches!(conflict, Conflict::SupersededMove { .. }))
 }

@@ -1,8 +1,8 @@
 //! The responses to `Names` and `Renames`.
 
 use super::wire::{Response, deserialize};
-use crate::serialization::serialize;
 use crate::state::{Label, NameOrigin, State};
+use crate::types::serialization::serialize;
 use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 
 /// A frame ends once it has this many first names and updates.
@@ -11,9 +11,9 @@ const VALUES_PER_FRAME: usize = 512;
 /// The whole response with the labels of `boards`. It has no pages, because `Request::Names(None)` cannot say which
 /// labels an earlier page has brought.
 pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
-    let is_complete_archive = state.is_archive && !state.lacks_archived_entries();
+    let is_complete_archive = state.role().is_archive() && !state.lacks_archived_entries();
     encode_labels(boards.iter().map(|board| {
-        let mut label = state.collect_label(board);
+        let mut label = state.directory().collect_label(board);
         if let Some((origin, _)) = label.first_name.as_mut().filter(|_| is_complete_archive) {
             *origin = NameOrigin::CompleteArchive;
         }
@@ -23,8 +23,8 @@ pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
 
 /// The whole response with the labels of those of `boards` that have been renamed.
 pub(super) fn encode_renames(state: &State, boards: &BoardSet) -> Vec<Response> {
-    let boards = boards.intersection(&state.directory);
-    let labels = boards.iter().map(|board| (board, state.collect_label(board)));
+    let boards = boards.intersection(state.directory().boards());
+    let labels = boards.iter().map(|board| (board, state.directory().collect_label(board)));
     encode_labels(labels.filter(|(_, label)| label.list_renames().next().is_some()))
 }
 

@@ -10,8 +10,8 @@ use imbl::OrdMap;
 
 use super::channel::{Channel, Inputs, Peer};
 use super::wire::Message;
-use crate::serialization::compute_hash;
 use crate::state::State;
+use crate::types::serialization::compute_hash;
 use crate::{DecodeError, Delivery, Notice, SignedNotice};
 
 const BUCKET_COUNT: usize = 64;
@@ -55,12 +55,12 @@ impl NoticeExchange {
             self.send_summary(state, channel);
         }
         let is_known = match &self.settled {
-            Some(settled) => settled.len() == state.notices.len(),
+            Some(settled) => settled.len() == state.notices().all().len(),
             None => hello.notice_digest == compute_notice_digest(state),
         };
         let is_settled = is_known || self.send_unknown_notices(inputs, channel);
         if is_settled {
-            (self.settled, self.exchanged) = (Some(state.notices.clone()), BTreeSet::new());
+            (self.settled, self.exchanged) = (Some(state.notices().all().clone()), BTreeSet::new());
         }
         is_settled
     }
@@ -73,14 +73,15 @@ impl NoticeExchange {
                 || self.settled.as_ref().is_some_and(|settled| settled.contains_key(notice))
         };
         let mut due: Vec<SignedNotice> =
-            state.notices.values().filter(|signed| !is_known(&signed.notice)).cloned().collect();
+            state.notices().all().values().filter(|signed| !is_known(&signed.notice)).cloned().collect();
         if self.settled.is_none()
             && (self.has_sent_summary || due.len() > inputs.get_tuning().max_unsummarized_notice_count)
         {
             self.send_summary(state, channel);
             let Some(peer_summary) = &self.peer_summary else { return false };
             // A notice that this device has refused counts too, or it would wait for that without end.
-            let summary = summarize_notices(BTreeSet::from_iter(state.notices.keys().chain(&self.exchanged)));
+            let summary =
+                summarize_notices(BTreeSet::from_iter(state.notices().all().keys().chain(&self.exchanged)));
             let is_awaited = |index: usize| summary[index].0 < peer_summary[index].0;
             due.retain(|signed| {
                 let (index, _) = hash_notice(&signed.notice);
@@ -96,13 +97,17 @@ impl NoticeExchange {
 
     fn send_summary(&mut self, state: &State, channel: &mut Channel) {
         if !std::mem::replace(&mut self.has_sent_summary, true) {
-            channel.send(Message::NoticeSummary(summarize_notices(state.notices.keys()).to_vec()));
+            channel.send(Message::NoticeSummary(summarize_notices(state.notices().all().keys()).to_vec()));
         }
     }
 }
 
 pub(super) fn compute_notice_digest(state: &State) -> u32 {
-    if state.notices.is_empty() { 0 } else { compute_hash(&state.notices.keys().collect::<Vec<_>>()) as u32 }
+    if state.notices().all().is_empty() {
+        0
+    } else {
+        compute_hash(&state.notices().all().keys().collect::<Vec<_>>()) as u32
+    }
 }
 
 /// The index of the bucket of `notice`, and its term in that bucket's sum.

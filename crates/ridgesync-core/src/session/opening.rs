@@ -6,7 +6,7 @@ use super::link::MAX_CAMP_ROUND_TRIP_MS;
 use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
-use crate::peer_cache::CacheKey;
+use crate::store::peer_cache::CacheKey;
 use crate::{DotSet, ProtocolPath};
 
 /// A live session renews its baseline this often.
@@ -95,15 +95,15 @@ impl Opening {
         let Inputs { state, store, config, .. } = *inputs;
         let proposer = self.proposer.get_or_insert_with(|| {
             let own_baseline =
-                || Some((state.device, Baseline::load_all(store, config.peer).into_iter().next()?));
+                || Some((state.device(), Baseline::load_all(store, config.peer).into_iter().next()?));
             // Without an archive, the peer probably knows most of the visible cut.
-            let cut = if state.archived.is_empty() && !config.is_peer_archive {
-                &state.visible
+            let cut = if state.archived().is_empty() && !config.is_peer_archive {
+                state.visible()
             } else {
-                &state.archived
+                state.archived()
             };
             // With the parts that an interrupted session has brought, a long cut resumes where it ended.
-            Proposer::new(state, cut.union(&state.known_dots), leader_baseline.or_else(own_baseline))
+            Proposer::new(state, cut.union(state.remote().dots()), leader_baseline.or_else(own_baseline))
         });
         let (base, sets) = proposer.propose_base(channel.encoding);
         channel.send(Message::Base(base));
@@ -150,7 +150,7 @@ impl Opening {
     ) -> Result<(), SessionError> {
         let proposer = self.proposer.as_mut().filter(|_| std::mem::take(&mut self.has_sets));
         let owner = proposer.as_ref().and_then(|proposer| proposer.get_baseline_owner());
-        if mismatch.is_none() && owner == Some(inputs.state.device) {
+        if mismatch.is_none() && owner == Some(inputs.state.device()) {
             channel.deliveries.push(CacheKey::Baselines(inputs.config.peer).remove_value());
         }
         match proposer.map(|proposer| proposer.record_rejection(mismatch, channel.encoding)).transpose()? {

@@ -11,33 +11,41 @@ pub(super) fn receive_inventory(
     peer: &mut Peer,
     channel: &mut Channel,
 ) {
-    let (state, previous_age) = (inputs.state, peer.inventory.as_ref().and_then(|previous| previous.age));
-    inventory.age = inventory.age.map(|age| age.restore_repeated_run(previous_age));
-    let has_archived = !inventory.archived.is_subset(&state.archived);
+    let (state, previous_archive_time) =
+        (inputs.state, peer.inventory.as_ref().and_then(|previous| previous.archive_time));
+    inventory.archive_time =
+        inventory.archive_time.map(|archive_time| archive_time.restore_repeated_run(previous_archive_time));
+    let has_archived = !inventory.archived.is_subset(state.archived());
     if has_archived {
         channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));
     }
     // The cut of an archive that waits for an entry stays the same, and only its time is news.
-    let has_news = has_archived || inventory.age.map(|age| age.time_s) > state.get_latest_news_s();
+    let has_news = has_archived
+        || inventory.archive_time.map(|archive_time| archive_time.time_s)
+            > state.freshness().get_latest_news_s();
     let (known_count, hop_count) =
-        (state.lag.archive_hop_count, inventory.archive_hop_count.saturating_add(1));
-    let is_shorter = || hop_count < known_count && state.archived.is_subset(&inventory.archived);
-    if !state.is_archive && hop_count != known_count && (has_news || is_shorter()) {
+        (state.freshness().lag().archive_hop_count, inventory.archive_hop_count.saturating_add(1));
+    let is_shorter = || hop_count < known_count && state.archived().is_subset(&inventory.archived);
+    if !state.role().is_archive() && hop_count != known_count && (has_news || is_shorter()) {
         channel.deliveries.push(Delivery::ArchiveHopCount(hop_count));
     }
-    let has_future_age = state.has_future_age(inputs.now.wall_s);
-    let age = inventory.age.filter(|age| has_future_age || state.accepts_age(*age, &inventory.archived));
-    channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
+    let has_future_archive_time = state.freshness().has_future_archive_time(inputs.now.wall_s);
+    let archive_time = inventory.archive_time.filter(|archive_time| {
+        has_future_archive_time || state.accepts_archive_time(*archive_time, &inventory.archived)
+    });
+    channel.deliveries.extend(
+        archive_time.map(|archive_time| Delivery::ArchiveTime(archive_time, inventory.archived.set.clone())),
+    );
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
     record_upstream_entries(&inventory, inputs, channel);
-    if state.is_archive && inputs.config.is_peer_archive {
+    if state.role().is_archive() && inputs.config.is_peer_archive {
         record_copies(&state.select_own_dots(&inventory.visible), inputs, channel);
     } else {
         record_first_copies(&inventory.stored, &inventory.archived, inputs, channel);
     }
     inventory.directory.iter().for_each(|directory| record_peer_names(directory, inputs, channel));
     // An archive chooses its requests from the inventory alone.
-    if peer.inventory.is_some() && (inventory.has_news || state.is_archive) {
+    if peer.inventory.is_some() && (inventory.has_news || state.role().is_archive()) {
         if inputs.is_standby() {
             peer.delayed_news_ms.get_or_insert(inputs.now.monotonic_ms + STALL_MS);
         } else {
@@ -47,13 +55,14 @@ pub(super) fn receive_inventory(
     if let Some(directory) = &inventory.directory {
         channel.known_directory = channel.known_directory.union(directory);
     }
-    if state.is_archive {
+    if state.role().is_archive() {
         peer.unconfirmed_dots = inventory.stored.difference(&inventory.archived);
     }
     peer.steps_count += u64::from(inventory.has_steps);
     peer.known_dots = inventory.stored.union(&peer.known_dots);
     peer.visible = inventory.visible.union(&peer.visible);
-    let missing_count = inventory.archived.union(&state.archived).difference(&inventory.visible).count_dots();
+    let missing_count =
+        inventory.archived.union(state.archived()).difference(&inventory.visible).count_dots();
     peer.inventory = Some(inventory);
     let is_peer_behind = missing_count >= inputs.get_tuning().min_long_span;
     inputs.hub.update_link(|link| {
@@ -63,7 +72,7 @@ pub(super) fn receive_inventory(
 
 /// The archived entries that the peer, an archive, has reported as missing.
 pub(super) fn collect_missing_dots(inputs: &Inputs<'_>, peer: &Peer) -> DotSet {
-    let requested = inputs.state.neighborhood.refill_requests.get(&inputs.config.peer);
+    let requested = inputs.state.relay().neighborhood().refill_requests.get(&inputs.config.peer);
     let sets = requested.map(|request| &request.dots).into_iter();
     sets.chain(peer.inventory.as_ref().map(|inventory| &inventory.archived.set))
         .fold(DotSet::new(), |missing, dots| missing.union(&dots.difference(&peer.visible)))
@@ -74,29 +83,31 @@ pub(super) fn collect_missing_dots(inputs: &Inputs<'_>, peer: &Peer) -> DotSet {
 fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: &mut Channel) {
     let Inputs { state, config, .. } = inputs;
     // A tablet that has heard of no archive reports 0.
-    let is_upstream =
-        config.is_peer_archive || (1..state.lag.archive_hop_count).contains(&inventory.archive_hop_count);
+    let is_upstream = config.is_peer_archive
+        || (1..state.freshness().lag().archive_hop_count).contains(&inventory.archive_hop_count);
     if !is_upstream || !inputs.is_relaying() {
         return;
     }
-    let dots = if state.count_spare_relay_bytes() == 0 {
+    let dots = if state.budget().count_spare_relay_bytes() == 0 {
         // The author's copy of an entry is no second one.
         let stored = inventory.stored.filter_devices(|device| device != config.peer);
         stored.union(&inventory.upstream).difference(&inventory.archived)
     } else {
         DotSet::new()
     };
-    channel.deliveries.extend((dots != state.upstream_dots).then_some(Delivery::StoredUpstream(dots)));
+    channel
+        .deliveries
+        .extend((dots != *state.custody().upstream_dots()).then_some(Delivery::StoredUpstream(dots)));
 }
 
 /// Tells the replica which of its unforwarded entries have a second copy, now that the peer stores `dots`.
 pub(super) fn record_stored_entries(mut dots: DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
-    if inputs.state.is_archive {
+    if inputs.state.role().is_archive() {
         let stored = &mut inputs.hub.lock_repair_claims().stored_elsewhere;
         stored.insert_all(&inputs.state.select_own_dots(&dots));
         dots = stored.clone();
     }
-    if inputs.state.find_forwarded(&dots).is_some() {
+    if inputs.state.custody().find_forwarded(&dots).is_some() {
         channel.deliveries.push(Delivery::PeerStores(dots));
     }
 }
@@ -109,21 +120,21 @@ pub(super) fn record_first_copies(
     channel: &mut Channel,
 ) {
     let state = inputs.state;
-    if state.is_archive {
-        let unarchived = state.select_own_dots(stored).difference(&state.archived).difference(peer_archived);
+    if state.role().is_archive() {
+        let unarchived = state.select_own_dots(stored).difference(state.archived()).difference(peer_archived);
         record_copies(&unarchived, inputs, channel);
     }
 }
 
 /// Records the peer as a holder of those of this archive's entries `dots` that lack one.
 fn record_copies(dots: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
-    let dots = inputs.state.added.copy_holders.select_assignable(inputs.config.peer, dots);
+    let dots = inputs.state.custody().copy_holders().select_assignable(inputs.config.peer, dots);
     channel.deliveries.extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));
 }
 
 /// Tells the replica which of its unshared boards are among `boards`, whose names the peer has.
 pub(super) fn record_peer_names(boards: &BoardSet, inputs: &Inputs<'_>, channel: &mut Channel) {
-    let shared = inputs.state.unshared_boards.intersection(boards);
+    let shared = inputs.state.directory().unshared_boards().intersection(boards);
     channel.deliveries.extend((!shared.is_empty()).then_some(Delivery::PeerNames(shared)));
 }
 
@@ -136,7 +147,8 @@ pub(super) fn observe_request(
     channel: &mut Channel,
 ) {
     if let Request::Snapshots(request) = request {
-        let entry_count = inputs.state.find_rejected_entry_count(&request.held_boards, &request.held_cut);
+        let entry_count =
+            inputs.state.snapshot_needs().find_rejected_entry_count(&request.held_boards, &request.held_cut);
         channel.deliveries.extend(entry_count.map(Delivery::SnapshotRejected));
     }
     let Request::CatchUp(CatchUp { scope, from, purpose, .. }) = request else { return };
@@ -165,7 +177,10 @@ pub(super) fn deliver_peer_boards(inputs: &Inputs<'_>, peer: &Peer, channel: &mu
     // The boards of a gateway are those of the tablets that it has met.
     let mut boards: [BoardSet; 3] = Default::default();
     boards[usize::from(peer.is_gateway)] = peer.active.clone();
-    if inputs.is_relaying() && !inputs.state.is_archive && !inputs.state.neighborhood.is_known(&boards) {
+    if inputs.is_relaying()
+        && !inputs.state.role().is_archive()
+        && !inputs.state.relay().neighborhood().is_known(&boards)
+    {
         channel.deliveries.push(Delivery::Neighbors(boards));
     }
 }

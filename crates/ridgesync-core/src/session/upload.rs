@@ -7,7 +7,7 @@ use super::serve::Source;
 use super::streams::UPLOAD;
 use super::wire::Response;
 use crate::codec::References;
-use crate::peer_cache::CacheKey;
+use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
 use crate::{DotSet, Entry, ProtocolPath};
 
@@ -44,10 +44,11 @@ impl UploadSource {
             }
             Ok::<_, StoreError>(entries)
         };
-        let (unarchived, unforwarded) = (from.difference(&state.archived), state.collect_unforwarded());
+        let (unarchived, unforwarded) =
+            (from.difference(state.archived()), state.custody().collect_unforwarded());
         // A response that was interrupted has followed an upload.
-        let is_resumed = state.transfer.is_some()
-            || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
+        let is_resumed = state.transfers().staged().is_some()
+            || !state.find_covered(state.active()).difference(state.whole()).is_subset(from);
         let (unarchived, mut entries) =
             (unarchived.filter_devices(|device| device != config.peer), Vec::new());
         let is_repeated = has_unconfirmed_upload(inputs);
@@ -73,7 +74,7 @@ impl UploadSource {
             && !channel.has_base_mismatch
             && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
         let references =
-            if has_slot_hashes { References::SlotHashes(state.boards.clone()) } else { References::None };
+            if has_slot_hashes { References::SlotHashes(state.boards().clone()) } else { References::None };
         let header = has_slot_hashes.then_some(Response::SlotHashes);
         Ok(Self { entries, writer: EntryWriter::new(references), header })
     }
@@ -114,7 +115,7 @@ impl UploadReceiver {
     ) -> Result<bool, SessionError> {
         match response {
             Response::SlotHashes => {
-                self.reader = EntryReader::new(References::SlotHashes(inputs.state.boards.clone()));
+                self.reader = EntryReader::new(References::SlotHashes(inputs.state.boards().clone()));
                 self.has_slot_hashes = true;
             }
             Response::Entries(_) if self.is_skipping => {}

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{BoardId, BoardSet, DotRange, DotSet, EntryRef, Notice, SignedNotice, View};
+use crate::{BoardId, BoardSet, DotRange, DotSet, Notice, SignedNotice};
 
 /// What a tablet keeps of a board. The variant order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -103,72 +103,49 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
     }
 }
 
-impl View {
-    /// Whether the log lacks the whole `entry`, and this device may have its last copy or must never evict it.
-    pub fn needs_salvaged_entry(&self, entry: EntryRef<'_>) -> bool {
-        let (state, dot) = (&self.0, entry.dot);
-        // The log and the archives have only its placeholder. Its content is in its reissue.
-        if state.applied_write_offs.contains(dot) {
-            let reissue = state.compute_reissued_dots().reissue_entry(entry);
-            return reissue.is_some_and(|reissue| self.needs_salvaged_entry(reissue.as_ref()));
-        }
-        entry.is_whole()
-            && !state.whole.contains(dot)
-            && (!state.archived.contains(dot)
-                || dot.writer.device() == state.device
-                || state.pinned_dots.contains(dot))
-    }
-
-    /// Those of `boards` whose name this view lacks.
-    pub fn select_unnamed_boards(&self, boards: &BoardSet) -> BoardSet {
-        boards.difference(&self.0.directory)
-    }
-
-    /// The records that bring `copy` to the state of this view.
-    pub fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
-        self.0.list_recovery_records(copy)
-    }
-}
-
 impl State {
     pub fn collect_recovery_state(&self) -> RecoveryState {
         let mut state = RecoveryState {
-            notices: self.notices.clone(),
-            names: self.names.clone(),
-            directory: self.directory.clone(),
-            pinned_dots: self.pinned_dots.clone(),
+            notices: self.notices.all().clone(),
+            names: self.directory.names().clone(),
+            directory: self.directory.boards().clone(),
+            pinned_dots: self.custody.pinned_dots().clone(),
             ..RecoveryState::default()
         };
-        if !self.is_archive {
+        if !self.role.is_archive() {
             // A gateway's boards are a cache.
-            let stored =
-                if self.is_gateway() { BoardSet::default() } else { self.active.union(&self.joining) };
-            state.new_boards = self.unshared_boards.clone();
-            state.members = stored.difference(&self.hidden);
-            state.hidden = stored.intersection(&self.hidden);
+            let stored = if self.role.is_gateway() {
+                BoardSet::default()
+            } else {
+                self.active().union(self.joining())
+            };
+            state.new_boards = self.directory.unshared_boards().clone();
+            state.members = stored.difference(self.hidden());
+            state.hidden = stored.intersection(self.hidden());
             state.retained =
-                self.snapshots.retained.keys().copied().collect::<BoardSet>().difference(&stored);
+                self.snapshots.retained().keys().copied().collect::<BoardSet>().difference(&stored);
         }
         state
     }
 
     /// The records of the changes since `previous`. Most flushes have none, which takes no set operation to find.
     pub fn list_recovery_changes(&self, previous: &Self) -> Vec<RecoveryRecord> {
-        let is_unchanged = self.notices.ptr_eq(&previous.notices)
-            && self.names.ptr_eq(&previous.names)
-            && self.snapshots.retained.ptr_eq(&previous.snapshots.retained)
-            && [&self.active, &self.joining, &self.hidden]
-                == [&previous.active, &previous.joining, &previous.hidden]
-            && self.pinned_dots == previous.pinned_dots;
+        let is_unchanged = self.notices.all().ptr_eq(previous.notices.all())
+            && self.directory.names().ptr_eq(previous.directory.names())
+            && self.snapshots.retained().ptr_eq(previous.snapshots.retained())
+            && [self.active(), self.joining(), self.hidden()]
+                == [previous.active(), previous.joining(), previous.hidden()]
+            && self.custody.pinned_dots() == previous.custody.pinned_dots();
         if is_unchanged { Vec::new() } else { self.list_recovery_records(&previous.collect_recovery_state()) }
     }
 
-    fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
+    /// The records that bring `copy` to this state.
+    pub fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
         let state = self.collect_recovery_state();
         let notices = state.notices.values().filter(|signed| !copy.notices.contains_key(&signed.notice));
         let mut records: Vec<_> = notices.cloned().map(RecoveryRecord::Notice).collect();
         for board in state.directory.difference(&copy.directory).iter() {
-            if self.is_archive || board.creator() == self.device {
+            if self.role.is_archive() || board.creator() == self.device {
                 let (name, is_new) = (state.names[&board].to_string(), state.new_boards.contains(board));
                 records.push(RecoveryRecord::Name { board, name, is_new });
             }

@@ -431,11 +431,16 @@ fn a_relay_keeps_what_it_downloads_under_a_slow_clock_or_from_a_fast_archive() {
         }
         let (archive, time_s) = (ridgesync_core::DeviceId(ARCHIVE as u32), fleet.now.wall_s + error_s);
         let cut = fleet.replicas[ARCHIVE].view().visible_cut().clone();
-        let age = ridgesync_core::Delivery::Age(
-            ridgesync_core::Age { archive, run: Default::default(), time_s, entry_count: cut.count_dots() },
+        let archive_time = ridgesync_core::Delivery::ArchiveTime(
+            ridgesync_core::ArchiveTime {
+                archive,
+                run: Default::default(),
+                time_s,
+                entry_count: cut.count_dots(),
+            },
             cut,
         );
-        fleet.replicas[relay].ingest(age, fleet.now).unwrap();
+        fleet.replicas[relay].ingest(archive_time, fleet.now).unwrap();
         for delay_s in [1, if is_archive_fast { 1 } else { error_s }] {
             fleet.now.wall_s += delay_s;
             fleet.replicas[relay].maintain(fleet.now).unwrap();

@@ -1,7 +1,7 @@
 //! Listing, renaming and closing boards, and reviewing their conflicts.
 
 use ridgesync_core::items::{BoardUpdate, ConflictId};
-use ridgesync_core::{Age, BoardId, BoardInfo, BoardStatus, Dot, View};
+use ridgesync_core::{ArchiveTime, BoardId, BoardInfo, BoardStatus, Dot, View};
 
 use super::Node;
 use crate::conflicts::{self, ConflictList, ConflictsQuery};
@@ -31,7 +31,7 @@ impl Node {
 
     /// `None` if `time_s` is ahead of this device's clock. One of two clocks is then wrong, and the age is unknown.
     pub(super) fn hide_future_time(&self, time_s: Option<u64>) -> Option<u64> {
-        time_s.filter(|&time_s| !Age::is_future_time(time_s, self.get_wall_s()))
+        time_s.filter(|&time_s| !ArchiveTime::is_future_time(time_s, self.get_wall_s()))
     }
 
     /// Commits a transaction that gives the active `board` the `name`, and closes or reopens it.

@@ -5,7 +5,7 @@ use crate::codec::entropy::numbers::{
     BitModel, NumberModel, SignedModel, code_tree, get_half_octave, get_width,
 };
 use crate::codec::entropy::range_coder::Coder;
-use crate::stamp::TailElement;
+use crate::types::stamp::TailElement;
 
 const PACE_CLASS_COUNT: usize = 28;
 

@@ -51,8 +51,8 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let (earlier, mut is_due) =
-            (std::mem::replace(&mut search.examined_boards, state.boards.clone()), search.is_due);
-        visit_changed_slots(&state.boards, &earlier, |_, slot| is_due |= search.has_birth(slot.key(), true));
+            (std::mem::replace(&mut search.examined_boards, state.boards().clone()), search.is_due);
+        visit_changed_slots(state.boards(), &earlier, |_, slot| is_due |= search.has_birth(slot.key(), true));
         search.is_due = is_due;
         if !is_due || !self.scan_log()? {
             return Ok(false);
@@ -73,7 +73,7 @@ impl<S: Store> Replica<S> {
 
     /// Begins the search again if other creates are void.
     fn update_void_creates(&mut self) -> Result<(), StoreError> {
-        let (void_dots, notice_count) = (self.state.get_void_dots(), self.state.notices.len());
+        let (void_dots, notice_count) = (self.state.get_void_dots(), self.state.notices().all().len());
         if void_dots.is_empty() && self.restoration.redirections.creates.is_empty()
             || (&self.restoration.redirections.inputs.0, self.restoration.redirections.inputs.1)
                 == (void_dots, notice_count)
@@ -82,7 +82,7 @@ impl<S: Store> Replica<S> {
         }
         let (index, mut creates) = (self.state.get_copy_index(), Vec::new());
         for void_dot in void_dots.iter().filter(|dot| index.may_create_other_items(*dot)) {
-            let is_counted = |dot: &Dot| self.state.visible.contains(*dot) && !void_dots.contains(*dot);
+            let is_counted = |dot: &Dot| self.state.visible().contains(*dot) && !void_dots.contains(*dot);
             let Some(counted_dot) = index.list_lower_copies(void_dot).find(is_counted) else { continue };
             if let (Some(void), Some(counted)) =
                 (self.describe_copy(void_dot)?, self.describe_copy(counted_dot)?)
@@ -118,10 +118,11 @@ impl<S: Store> Replica<S> {
     /// Reads further visible entries. Returns whether the search has them all.
     fn scan_log(&mut self) -> Result<bool, StoreError> {
         let (state, search) = (&self.state, &mut self.restoration.redirections);
-        let visible = state.visible.extend(state.get_detached_dots());
-        let stored = if state.is_archive { visible.intersection(&state.whole) } else { visible.to_dots() };
+        let visible = state.visible().extend(state.visibility().detached_dots());
+        let stored =
+            if state.role().is_archive() { visible.intersection(state.whole()) } else { visible.to_dots() };
         let (unscanned, mut entries) = (stored.difference(&search.scanned), Vec::new());
-        let dots = match state.is_archive {
+        let dots = match state.role().is_archive() {
             true => unscanned
                 .split_ranges(Dot::default(), MAX_SCANNED_COUNT)
                 .next()
@@ -171,7 +172,7 @@ impl CausalPast for LoggedPast<'_> {
 
     fn has_operations(&self, board: BoardId, key: ItemKey<'_>) -> bool {
         let Some(counts) = &self.slice_counts else { return true };
-        self.state.boards.get(&board).is_some_and(|slots| {
+        self.state.boards().get(&board).is_some_and(|slots| {
             slots.get_slot_by_key(key).map_or(0, |slot| slot.tallies().slice_count)
                 == counts.get(&(key.id.to_vec(), key.birth, board)).copied().unwrap_or(0)
         })
@@ -180,7 +181,7 @@ impl CausalPast for LoggedPast<'_> {
     fn follows(&self, head: Dot, entry: (Dot, Stamp)) -> Result<Option<bool>, StoreError> {
         let outside = select_outside_past(self.store, head, &[entry], &mut { u64::MAX })?;
         // A write-off has then removed the dependencies, and no other device has more history.
-        let is_lost = self.slice_counts.is_none() && self.state.visible.is_subset(&self.state.whole);
+        let is_lost = self.slice_counts.is_none() && self.state.visible().is_subset(self.state.whole());
         Ok(outside.map(|outside| outside.is_empty()).or(is_lost.then_some(true)))
     }
 }

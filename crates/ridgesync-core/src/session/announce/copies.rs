@@ -45,13 +45,13 @@ impl CopyAssignments {
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
         let Inputs { state, config, now, .. } = *inputs;
-        if !state.is_archive || peer.inventory.is_none() {
+        if !state.role().is_archive() || peer.inventory.is_none() {
             return Ok(());
         }
         let mut is_due = is_idle || self.unsent.is_none();
         let is_told = !config.is_peer_archive;
-        let holders = &state.added.copy_holders;
-        let select_own = || state.select_own_dots(&state.archived).intersection(&state.whole);
+        let holders = state.custody().copy_holders();
+        let select_own = || state.select_own_dots(state.archived()).intersection(state.whole());
         if self.unsent.is_none() {
             self.last_offer_s = now.wall_s;
             if is_told && peer.is_relaying() {
@@ -95,10 +95,10 @@ fn send_copies(dots: &DotSet, channel: &mut Channel) {
 
 /// The members of `dots` that one holder keeps which meets only relays. After a restore, nothing would tell it of them again.
 fn select_with_remote_holder(dots: &DotSet, state: &State) -> DotSet {
-    let holders = &state.added.copy_holders;
+    let holders = state.custody().copy_holders();
     let is_remote = |holder: &_| {
-        let met_s = state.meetings.get(holder).map_or(0, |(met_s, _)| *met_s);
-        state.reports.get(holder).is_some_and(|StoredReport { report, .. }| {
+        let met_s = state.freshness().meetings().get(holder).map_or(0, |(met_s, _)| *met_s);
+        state.freshness().reports().get(holder).is_some_and(|StoredReport { report, .. }| {
             !report.path.is_empty() && report.contact_s.saturating_sub(met_s) >= REMOTE_HOLDER_INTERVAL_S
         })
     };

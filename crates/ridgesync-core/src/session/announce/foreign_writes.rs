@@ -48,8 +48,8 @@ impl ForeignWriteGossip {
         if !is_serve_idle || now.monotonic_ms < self.next_ms {
             return;
         }
-        let known = &state.added.foreign_writes;
-        let counts = [&peer.visible, &state.archived, &known.dots].map(|dots| dots.count_dots());
+        let known = state.remote().foreign_writes();
+        let counts = [&peer.visible, state.archived(), &known.dots].map(|dots| dots.count_dots());
         if std::mem::replace(&mut self.checked_counts, counts) == counts {
             return;
         }

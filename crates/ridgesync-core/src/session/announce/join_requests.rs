@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Message};
 use crate::state::{JoinRequest, State, VERIFICATION_HOP_COUNT};
+use crate::store::peer_cache::CacheKey;
 use crate::{Delivery, DeviceId, Stamp};
 
 /// That share is this many bytes, and the acknowledged ones over `SHARE_DIVISOR`.
@@ -39,7 +39,7 @@ impl JoinRequestGossip {
 
     /// Delivers the peer's own request again if the neighborhood lacks it, and now has room.
     pub fn restore_peer_request(&self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        let neighborhood = &inputs.state.neighborhood;
+        let neighborhood = inputs.state.relay().neighborhood();
         let is_missing = |request: &&JoinRequest| {
             !request.boards.is_empty() && !neighborhood.requests.contains_key(&request.device)
         };
@@ -71,14 +71,20 @@ impl JoinRequestGossip {
             request.device != inputs.config.peer
                 && self.versions.get(&request.device) != Some(&request.version)
         };
-        let mut requests: Vec<_> =
-            state.neighborhood.requests.values().map(|(request, _)| request).filter(is_unsent).collect();
+        let mut requests: Vec<_> = state
+            .relay()
+            .neighborhood()
+            .requests
+            .values()
+            .map(|(request, _)| request)
+            .filter(is_unsent)
+            .collect();
         if let Some(cursor) = initial_cursor {
             requests.sort_by_key(|request| request.device <= cursor);
         }
         let (mut last_device, earlier_bytes) = (self.cursor, self.sent_bytes);
         for request in requests {
-            let is_foreign = request.device != state.device;
+            let is_foreign = request.device != state.device();
             if is_foreign && initial_cursor.is_some() && self.sent_bytes > share_bytes {
                 continue;
             }
@@ -106,8 +112,9 @@ impl JoinRequestGossip {
 
 fn create_message(request: &JoinRequest, state: &State) -> Message {
     let JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } = *request;
-    let is_verification =
-        device == state.device && !state.lag.needs_history && !state.select_relayed_replacements().is_empty();
+    let is_verification = device == state.device()
+        && !state.freshness().lag().needs_history
+        && !state.snapshot_needs().select_relayed_replacements().is_empty();
     Message::JoinRequest(wire::JoinRequest {
         device,
         version,

@@ -18,7 +18,7 @@ use super::serve::Serve;
 use super::sets::{Encoding, WireSet};
 use super::wire::{Frame, Inventory, Message};
 use super::work::{PendingWork, Work};
-use crate::state::Age;
+use crate::state::ArchiveTime;
 use crate::store::StoreError;
 use crate::view::ViewId;
 use crate::{BoardSet, DecodeError, Delivery, DotSet, View};
@@ -27,7 +27,7 @@ use crate::{BoardSet, DecodeError, Delivery, DotSet, View};
 const LOCAL_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
 const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, 159_000];
 
-/// An archive sends an inventory at least this often, which renews the age of the peer's boards.
+/// An archive sends an inventory at least this often, which renews the archive time of the peer's boards.
 const AGE_INTERVAL_MS: u64 = UPLINK_INTERVALS_MS[2];
 
 /// An inventory adds this fraction of `max_set_range_count` to the ranges of boards that the session has named as a
@@ -52,18 +52,18 @@ struct CheckedState {
     archived: DotSet,
     step_count: u64,
     update_count: u64,
-    age: Option<Age>,
+    archive_time: Option<ArchiveTime>,
 }
 
 impl CheckedState {
     fn new(Inputs { view, state, .. }: &Inputs<'_>) -> Self {
         Self {
             view: ViewId::new(view),
-            whole: state.whole.clone(),
-            archived: state.archived.to_dots(),
-            step_count: state.volatile.step_count,
-            update_count: state.volatile.update_count,
-            age: state.ages.last().map(|(age, _)| *age),
+            whole: state.whole().clone(),
+            archived: state.archived().to_dots(),
+            step_count: state.remote().step_count(),
+            update_count: state.relay().update_count(),
+            archive_time: state.freshness().archive_times().last().map(|(archive_time, _)| *archive_time),
         }
     }
 }
@@ -134,7 +134,7 @@ impl Announce {
                 Some(intervals_ms[Urgency::Relay as usize])
             }
             Some(urgency) => Some(intervals_ms[urgency as usize]),
-            None => inputs.state.is_archive.then_some(AGE_INTERVAL_MS),
+            None => inputs.state.role().is_archive().then_some(AGE_INTERVAL_MS),
         };
         if interval_ms
             .is_some_and(|interval_ms| !channel.wait_until(self.last_inventory_ms + interval_ms, inputs.now))
@@ -159,24 +159,25 @@ impl Announce {
             (self.checked_state, self.last_inventory_ms) =
                 (Some(CheckedState::new(inputs)), inputs.now.monotonic_ms);
         }
-        let step_count = state.volatile.step_count;
+        let step_count = state.remote().step_count();
         let mut inventory = Inventory {
-            archived: state.archived.clone().into(),
-            visible: state.visible.clone().into(),
-            stored: state.archived.union(&state.whole).into(),
-            upstream: state.upstream_dots.clone().into(),
-            directory: (!state.is_archive || inputs.config.is_peer_archive)
+            archived: state.archived().clone().into(),
+            visible: state.visible().clone().into(),
+            stored: state.archived().union(state.whole()).into(),
+            upstream: state.custody().upstream_dots().clone().into(),
+            directory: (!state.role().is_archive() || inputs.config.is_peer_archive)
                 .then(|| select_directory(inputs, channel).into()),
-            name_count: state.directory.len() as u32,
-            age: state.find_age(&state.archived, inputs.store, inputs.now.wall_s)?,
-            archive_hop_count: state.lag.archive_hop_count,
+            name_count: state.directory().boards().len() as u32,
+            archive_time: state.find_archive_time(state.archived(), inputs.store, inputs.now.wall_s)?,
+            archive_hop_count: state.freshness().lag().archive_hop_count,
             ..Inventory::default()
         };
         let has_steps = std::mem::replace(&mut self.known_step_count, step_count) != step_count;
         let previous = self.sent_inventory.replace(inventory.clone());
         if previous.as_ref() != Some(&inventory) || has_news || has_steps {
-            inventory.age =
-                inventory.age.map(|age| age.omit_repeated_run(previous.and_then(|sent| sent.age)));
+            inventory.archive_time = inventory.archive_time.map(|archive_time| {
+                archive_time.omit_repeated_run(previous.and_then(|sent| sent.archive_time))
+            });
             (inventory.has_news, inventory.has_steps) = (has_news, has_steps);
             channel.send_time_context(inputs, None);
             channel.send(Message::Inventory(inventory));
@@ -195,7 +196,7 @@ impl Announce {
         inputs: &Inputs<'_>,
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
-        channel.known_directory = channel.known_directory.union(&inputs.state.directory);
+        channel.known_directory = channel.known_directory.union(inputs.state.directory().boards());
         self.send_inventory(false, inputs, channel)
     }
 
@@ -221,10 +222,14 @@ impl Announce {
     /// Starts a round on a live uplink if the crew has a further board. The peer pushes only those that a request has named.
     fn check_crew_boards(&mut self, inputs: &Inputs<'_>, peer: &mut Peer, channel: &Channel) {
         let state = inputs.state;
-        if inputs.config.is_live && channel.link.is_uplink() && !state.is_archive && !state.is_gateway() {
+        if inputs.config.is_live
+            && channel.link.is_uplink()
+            && !state.role().is_archive()
+            && !state.role().is_gateway()
+        {
             let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
             let boards = BoardSet::union_all(members.into_iter().map(|member| member.peer_active));
-            let previous = std::mem::replace(&mut self.crew_boards, boards.difference(&state.active));
+            let previous = std::mem::replace(&mut self.crew_boards, boards.difference(state.active()));
             peer.news_count +=
                 u64::from(channel.lifecycle.is_current() && !self.crew_boards.is_subset(&previous));
         }
@@ -232,13 +237,18 @@ impl Announce {
 
     /// Reports the boards that the peer has created, and whose names have been stored since the last call.
     fn acknowledge_names(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        let directory = &inputs.state.directory;
-        if self.peer_boards.as_ref().is_some_and(|(name_count, _)| *name_count == inputs.state.names.len()) {
+        let directory = inputs.state.directory().boards();
+        if self
+            .peer_boards
+            .as_ref()
+            .is_some_and(|(name_count, _)| *name_count == inputs.state.directory().names().len())
+        {
             return;
         }
         let ranges = directory.ranges().iter().filter(|range| range.first.creator() == inputs.config.peer);
         let boards = BoardSet::from_ranges(ranges.copied());
-        if let Some((_, known)) = self.peer_boards.replace((inputs.state.names.len(), boards.clone()))
+        if let Some((_, known)) =
+            self.peer_boards.replace((inputs.state.directory().names().len(), boards.clone()))
             && known != boards
         {
             channel.send(Message::NamesStored(boards.difference(&known)));
@@ -259,15 +269,15 @@ impl Announce {
         peer.known_dots = peer.known_dots.union(&received);
         peer.news_count += u64::from(self.pushes.is_any_held_back(inputs)?);
         let mut stored =
-            received.filter_devices(|device| device == inputs.config.peer).intersection(&state.whole);
+            received.filter_devices(|device| device == inputs.config.peer).intersection(state.whole());
         // An upload is confirmed once, at its end.
-        if state.is_archive
+        if state.role().is_archive()
             && peer.inventory.is_some()
             && !peer.is_uploading
-            && !received.is_subset(&state.archived.difference(&state.visible))
+            && !received.is_subset(&state.archived().difference(state.visible()))
         {
             self.send_inventory(false, inputs, channel)?;
-            stored = stored.difference(&state.archived);
+            stored = stored.difference(state.archived());
         }
         if !stored.is_empty() {
             channel.send(Message::Receipt(stored.encode(&DotSet::new(), Encoding::Plain)));
@@ -286,7 +296,7 @@ impl Announce {
     ) -> Result<Option<Urgency>, StoreError> {
         let state = inputs.state;
         let entries = self.pushes.push_entries(
-            &state.whole.difference(&previous.whole),
+            &state.whole().difference(&previous.whole),
             serve,
             inputs,
             peer,
@@ -294,27 +304,29 @@ impl Announce {
         )?;
         // A step on other boards leaves the visible cut as it was, and can be what the peer waits for.
         let is_ahead =
-            || !state.visible.is_subset(&peer.visible.union(&peer.known_dots.difference(&state.archived)));
-        let steps = (state.volatile.step_count != previous.step_count
-            && state.volatile.step_count != self.known_step_count)
+            || !state.visible().is_subset(&peer.visible.union(&peer.known_dots.difference(state.archived())));
+        let steps = (state.remote().step_count() != previous.step_count
+            && state.remote().step_count() != self.known_step_count)
             .then(|| if is_ahead() { Urgency::Boards } else { Urgency::Relay });
         // An archive's updates are names, which a gateway serves even before it has boards.
         // A tablet's are snapshots and state transfers too.
-        let update_urgency = if state.is_archive && !(peer.is_gateway || peer.active.is_empty()) {
+        let update_urgency = if state.role().is_archive() && !(peer.is_gateway || peer.active.is_empty()) {
             Urgency::Relay
         } else {
             Urgency::Boards
         };
-        let updates = (state.volatile.update_count != previous.update_count).then_some(update_urgency);
-        let has_archived = *state.archived != previous.archived
-            && !state.archived.is_subset(&self.collect_peer_archived(peer));
-        let knowledge = (has_archived || state.ages.last().map(|(age, _)| *age) != previous.age)
+        let updates = (state.relay().update_count() != previous.update_count).then_some(update_urgency);
+        let has_archived = **state.archived() != previous.archived
+            && !state.archived().is_subset(&self.collect_peer_archived(peer));
+        let knowledge = (has_archived
+            || state.freshness().archive_times().last().map(|(archive_time, _)| *archive_time)
+                != previous.archive_time)
             .then_some(Urgency::Background)
             .filter(|_| !inputs.config.is_peer_archive || has_archived);
         // The author of an entry waits to see it archived.
         let confirmation = (has_archived
             && !state
-                .archived
+                .archived()
                 .difference(&previous.archived)
                 .filter_devices(|device| device == inputs.config.peer)
                 .is_empty())
@@ -331,10 +343,10 @@ impl Announce {
 /// The directory of the next inventory. Of the boards that are new to the session, the active ones go first.
 fn select_directory(inputs: &Inputs<'_>, channel: &mut Channel) -> BoardSet {
     let state = inputs.state;
-    let new = state.directory.difference(&channel.known_directory);
-    let (active, others) = (new.intersection(&state.active), new.difference(&state.active));
+    let new = state.directory().boards().difference(&channel.known_directory);
+    let (active, others) = (new.intersection(state.active()), new.difference(state.active()));
     let max_range_count = inputs.get_tuning().max_set_range_count.div_ceil(DIRECTORY_PART_DIVISOR);
     let part = active.ranges().iter().chain(others.ranges()).take(max_range_count);
     channel.known_directory = channel.known_directory.union(&BoardSet::from_ranges(part.copied()));
-    state.directory.intersection(&channel.known_directory)
+    state.directory().boards().intersection(&channel.known_directory)
 }

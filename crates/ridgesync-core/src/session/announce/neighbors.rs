@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::join_requests::JoinRequestGossip;
-use crate::peer_cache::CacheKey;
-use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
 use crate::state::JoinRequest;
+use crate::store::peer_cache::CacheKey;
+use crate::types::serialization::compute_hash;
 use crate::view::ViewId;
 use crate::{BoardSet, Delivery, DeviceId, ProtocolPath};
 
@@ -48,7 +48,7 @@ impl NeighborGossip {
             (self.sent_neighbors, self.unconfirmed_offset) = (None, None);
         }
         if inputs.config.is_peer_archive {
-            if inputs.state.is_archive {
+            if inputs.state.role().is_archive() {
                 inputs.hub.lock_archive_cuts().insert(inputs.hub.id, peer.visible.clone());
             }
             return self.request_completion(inputs, channel);
@@ -57,7 +57,7 @@ impl NeighborGossip {
             .restored_view
             .replace(ViewId::new(inputs.view))
             .is_some_and(|view| view.is_same(inputs.view));
-        if !is_restored && !inputs.state.is_archive {
+        if !is_restored && !inputs.state.role().is_archive() {
             self.join_requests.restore_peer_request(inputs, channel);
         }
         if !peer.is_relaying() || peer.inventory.is_none() {
@@ -73,7 +73,7 @@ impl NeighborGossip {
         }
         let is_checked =
             self.checked_view.replace(ViewId::new(inputs.view)).is_some_and(|view| view.is_same(inputs.view));
-        if inputs.state.is_archive {
+        if inputs.state.role().is_archive() {
             return self.send_lost_entries(is_checked, inputs, channel);
         }
         if is_checked && !self.join_requests.has_cursor() {
@@ -81,7 +81,7 @@ impl NeighborGossip {
         }
         self.send_neighbors(inputs, channel);
         self.join_requests.send_requests(inputs, peer, channel);
-        let neighborhood = &inputs.state.neighborhood;
+        let neighborhood = inputs.state.relay().neighborhood();
         for (&archive, request) in &neighborhood.refill_requests {
             if self.record_refill_request(archive, request.time_s) {
                 let request = wire::RefillRequest {
@@ -104,7 +104,7 @@ impl NeighborGossip {
 
     /// This device's claim, if the peer is a tablet on a local link and has not been told.
     pub fn take_changed_claim(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> Option<Message> {
-        if channel.link.is_uplink() || inputs.config.is_peer_archive || inputs.state.is_archive {
+        if channel.link.is_uplink() || inputs.config.is_peer_archive || inputs.state.role().is_archive() {
             return None;
         }
         let (number, claim) = inputs.hub.lock_scheduler().get_claim(inputs.now.monotonic_ms);
@@ -117,14 +117,14 @@ impl NeighborGossip {
     /// Tells a tablet which boards this device's neighbors store.
     fn send_neighbors(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
         let state = inputs.state;
-        let learned_s = state.volatile.neighbors_learned_s;
+        let learned_s = state.relay().neighbors_learned_s();
         let is_checked =
             self.neighbors_learned_s.replace(learned_s) == Some(learned_s) && learned_s != inputs.now.wall_s;
         if is_checked {
             return;
         }
-        let one_hop = state.neighborhood.get_boards(0);
-        let boards = [one_hop.clone(), state.neighborhood.get_boards(1).union(&one_hop)];
+        let one_hop = state.relay().neighborhood().get_boards(0);
+        let boards = [one_hop.clone(), state.relay().neighborhood().get_boards(1).union(&one_hop)];
         let is_known = match self.sent_neighbors.replace(boards.clone()) {
             Some(sent) => sent == boards,
             None if boards[1].is_empty() => true,
@@ -145,9 +145,9 @@ impl NeighborGossip {
     /// The answer counts as three meetings away, so it is not passed on, and no later answer builds on it.
     fn request_completion(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
         let state = inputs.state;
-        let learned_s = state.volatile.neighbors_learned_s;
-        if state.is_archive
-            || state.is_gateway()
+        let learned_s = state.relay().neighbors_learned_s();
+        if state.role().is_archive()
+            || state.role().is_gateway()
             || !inputs.is_relaying()
             || !channel.link.is_uplink()
             || self.neighbors_learned_s.replace(learned_s) == Some(learned_s)
@@ -156,9 +156,10 @@ impl NeighborGossip {
         }
         let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
         let crew_boards =
-            members.iter().fold(state.active.clone(), |all, member| all.union(&member.peer_active));
-        let carried = state.neighborhood.get_boards(0).union(&state.neighborhood.get_boards(1));
-        let boards = [BoardSet::default(), carried.union(&state.active)];
+            members.iter().fold(state.active().clone(), |all, member| all.union(&member.peer_active));
+        let carried =
+            state.relay().neighborhood().get_boards(0).union(&state.relay().neighborhood().get_boards(1));
+        let boards = [BoardSet::default(), carried.union(state.active())];
         if !carried.is_subset(&crew_boards)
             && self.sent_neighbors.replace(boards.clone()).as_ref() != Some(&boards)
         {
@@ -182,16 +183,16 @@ impl NeighborGossip {
         if is_checked && !is_renewal_due {
             return;
         }
-        let mut dots = state.archived.difference(&state.whole);
+        let mut dots = state.archived().difference(state.whole());
         self.is_refilling = !dots.is_empty();
         for cut in inputs.hub.lock_archive_cuts().values() {
-            dots = dots.difference(&cut.difference(&state.visible));
+            dots = dots.difference(&cut.difference(state.visible()));
         }
         let is_open = !dots.is_empty();
         if is_renewal_due || self.sent_refill.is_none_or(|(was_open, _)| was_open != is_open) {
             self.sent_refill = Some((is_open, now.monotonic_ms));
             channel.send(Message::RefillRequest(wire::RefillRequest {
-                archive: state.device,
+                archive: state.device(),
                 time_s: now.wall_s,
                 dots: dots.into(),
             }));
@@ -202,7 +203,7 @@ impl NeighborGossip {
 /// A tablet adds the peer's neighbors to its own. An archive answers with the boards that complete them.
 pub fn receive_neighbors([one_hop, two_hops]: [BoardSet; 2], inputs: &Inputs<'_>, channel: &mut Channel) {
     let Inputs { state, store, hub, now, .. } = *inputs;
-    if !state.is_archive {
+    if !state.role().is_archive() {
         return channel.deliveries.push(Delivery::Neighbors([BoardSet::default(), one_hop, two_hops]));
     }
     let added = hub.lock_reported_boards().complete_boards(&two_hops, state, store, now.wall_s);

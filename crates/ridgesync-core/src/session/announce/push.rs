@@ -1,13 +1,13 @@
 //! New entries that are sent whole and unasked.
 
 use super::Urgency;
-use crate::board_set::BoardFilter;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
 use crate::session::peer_messages::collect_missing_dots;
 use crate::session::serve::Serve;
 use crate::session::wire::{Frame, Message};
 use crate::store::StoreError;
+use crate::types::board_set::BoardFilter;
 use crate::{DecodeError, Dot, DotSet, Entry, EntryRef};
 
 /// Above this many new entries, the peer is taken to want some without a look at their boards.
@@ -37,7 +37,7 @@ impl Pushes {
         let unknown = new.difference(&known);
         // The peer can have heard of an archived entry that it has not got.
         let mut urgency = (unknown != *new
-            && !new.difference(&channel.sent_dots).intersection(&state.archived).is_empty()
+            && !new.difference(&channel.sent_dots).intersection(state.archived()).is_empty()
             && !config.is_peer_archive)
             .then(|| if new.is_subset(&peer.visible) { Urgency::Background } else { Urgency::Relay });
         if config.is_peer_archive
@@ -63,7 +63,7 @@ impl Pushes {
         store.scan_dots(&unknown, &mut |entry| {
             if filter.is_touched_by(entry) || config.is_peer_archive {
                 add_wanted(entry, Urgency::Boards);
-            } else if takes_history || (takes_relay_data && !state.archived.contains(entry.dot)) {
+            } else if takes_history || (takes_relay_data && !state.archived().contains(entry.dot)) {
                 add_wanted(entry, Urgency::Relay);
             } else {
                 urgency = urgency.or(Some(Urgency::Background));
@@ -79,7 +79,7 @@ impl Pushes {
             let predecessor =
                 (entry.dot.sequence > 1).then(|| Dot { sequence: entry.dot.sequence - 1, ..entry.dot });
             let is_known = |dot: Dot| known.contains(dot) || pushed.iter().any(|earlier| earlier.dot == dot);
-            let is_history = entry_urgency != Urgency::Boards && state.archived.contains(entry.dot);
+            let is_history = entry_urgency != Urgency::Boards && state.archived().contains(entry.dot);
             // Long entries leave room for short ones.
             let has_room = 2 * entry.body.len() as u64 <= free_bytes;
             if is_pushing
@@ -115,9 +115,9 @@ impl Pushes {
     /// Whether an entry that the peer has pushed since the last call is on the active boards, and not shown.
     pub fn is_any_held_back(&mut self, inputs: &Inputs<'_>) -> Result<bool, StoreError> {
         let (state, mut is_held_back) = (inputs.state, false);
-        let waiting = std::mem::take(&mut self.received).difference(&state.visible);
+        let waiting = std::mem::take(&mut self.received).difference(state.visible());
         inputs.store.scan_dots(&waiting, &mut |entry| {
-            is_held_back |= state.volatile.active_filter.is_touched_by(entry)
+            is_held_back |= state.replica_set().active_filter().is_touched_by(entry)
         })?;
         Ok(is_held_back)
     }

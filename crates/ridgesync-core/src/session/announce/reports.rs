@@ -6,17 +6,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::peer_cache::CacheKey;
-use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::sets::WireSet;
 use crate::session::wire::{self, Message};
-use crate::state::{Age, MAX_PATH_LENGTH, Profile, Report, State};
+use crate::state::{ArchiveTime, MAX_PATH_LENGTH, Profile, Report, State};
+use crate::store::peer_cache::CacheKey;
+use crate::types::serialization::compute_hash;
 use crate::view::ViewId;
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, Time};
 
-/// The least time between two rounds of reports to a collector, and to any other peer. A report whose age has no new
+/// The least time between two rounds of reports to a collector, and to any other peer. A report whose archive time has no new
 /// entries always waits for the longer one.
 const COLLECTOR_INTERVAL_MS: u64 = 2_000;
 const IDLE_INTERVAL_S: u64 = 600;
@@ -63,7 +63,7 @@ impl ReportExchange {
     /// Whether the meeting may end. On a slow link it does not wait a round trip for the own report alone.
     pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
         let is_near = inputs.config.round_trip_ms <= MAX_AWAITED_ROUND_TRIP_MS;
-        self.unconfirmed.iter().all(|report| report.device == inputs.state.device && !is_near)
+        self.unconfirmed.iter().all(|report| report.device == inputs.state.device() && !is_near)
     }
 
     /// Confirms the reports that have been stored, and sends those that are due. `has_finished` says that this side
@@ -77,19 +77,19 @@ impl ReportExchange {
     ) {
         let Inputs { state, config, now, .. } = *inputs;
         if !self.received.is_empty() {
-            let lacks_profile = |(device, hash): &(DeviceId, u32)| {
-                self.is_discarding
-                    || state
-                        .reports
-                        .get(device)
-                        .is_some_and(|stored| stored.report.profile_hash == *hash && !stored.has_profile())
-            };
+            let lacks_profile =
+                |(device, hash): &(DeviceId, u32)| {
+                    self.is_discarding
+                        || state.freshness().reports().get(device).is_some_and(|stored| {
+                            stored.report.profile_hash == *hash && !stored.has_profile()
+                        })
+                };
             let (count, received) = (self.received.len() as u32, self.received.drain(..));
             let without_profile = received.filter(lacks_profile).map(|(device, _)| device).collect();
             channel.send(Message::ReportsStored { count, without_profile });
         }
         let is_unchanged = self.checked_view.as_ref().is_some_and(|view| view.is_same(inputs.view));
-        if state.is_archive
+        if state.role().is_archive()
             || !peer.is_relaying()
             || !has_finished
             || is_unchanged
@@ -146,7 +146,7 @@ impl ReportExchange {
         let peer_wall_s = wall_s.saturating_add(now.monotonic_ms.saturating_sub(monotonic_ms) / 1000);
         let local_s = time_s.saturating_add(now.wall_s).saturating_sub(peer_wall_s);
         let has_offset = peer_wall_s.abs_diff(now.wall_s) >= MIN_CLOCK_OFFSET_S;
-        if has_offset && !Age::is_future_time(local_s, now.wall_s) { local_s } else { time_s }
+        if has_offset && !ArchiveTime::is_future_time(local_s, now.wall_s) { local_s } else { time_s }
     }
 
     /// A relay keeps a report that it has given to another relay, since that one may give it back.
@@ -168,7 +168,7 @@ impl ReportExchange {
         for report in self
             .unconfirmed
             .drain(..count as usize)
-            .filter(|report| is_final && report.device != state.device)
+            .filter(|report| is_final && report.device != state.device())
         {
             let has_profile = !without_profile.contains(&report.device);
             if !has_profile {
@@ -184,10 +184,10 @@ impl ReportExchange {
         let release = env!("CARGO_PKG_VERSION").to_owned();
         let profile = Profile { name: name.to_string(), release, boards: select_shown_boards(state) };
         let report = Report {
-            device: state.device,
+            device: state.device(),
             contact_s: inputs.now.wall_s,
             path: Vec::new(),
-            age: state.get_current_age(),
+            archive_time: state.get_current_archive_time(),
             profile_hash: compute_hash(&profile) as u32,
         };
         if self.is_due(&report) {
@@ -199,7 +199,7 @@ impl ReportExchange {
     /// The devices that the peer has heard of least recently go first, so that a limit on bytes starves none.
     fn send_carried_reports(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
         let Inputs { state, store, config, now, .. } = *inputs;
-        let mut carried: Vec<_> = (state.reports.values())
+        let mut carried: Vec<_> = (state.freshness().reports().values())
             .filter(|stored| !stored.is_delivered && stored.report.path.len() < MAX_PATH_LENGTH)
             .filter(|stored| {
                 stored.report.device != config.peer && !stored.report.path.contains(&config.peer)
@@ -213,7 +213,8 @@ impl ReportExchange {
         let duration_ms = now.monotonic_ms - *self.relay_start_ms.get_or_insert(now.monotonic_ms);
         let min_bytes = MIN_UPLINK_BYTES * (1 + duration_ms / UPLINK_BUDGET_INTERVAL_MS);
         let share = channel.link.received_bytes / UPLINK_SHARE_DIVISOR;
-        let max_bytes = if state.is_gateway() { 2 * (min_bytes + share) } else { min_bytes.max(share) };
+        let max_bytes =
+            if state.role().is_gateway() { 2 * (min_bytes + share) } else { min_bytes.max(share) };
         // A report's length is known only once it is sent, so the previous one's stands for it.
         let mut report_bytes = 0;
         for stored in carried {
@@ -257,7 +258,7 @@ impl ReportExchange {
         channel: &mut Channel,
     ) {
         let profile = profile.map(|Profile { name, release, boards }| {
-            let references = [BoardSet::default(), state.active.clone()].into_iter();
+            let references = [BoardSet::default(), state.active().clone()].into_iter();
             let reference =
                 references.min_by_key(|reference| boards.estimate_cost(reference)).unwrap_or_default();
             wire::Profile {
@@ -274,5 +275,5 @@ impl ReportExchange {
 }
 
 fn select_shown_boards(state: &State) -> BoardSet {
-    state.active.difference(&state.hidden)
+    state.active().difference(state.hidden())
 }

@@ -57,23 +57,25 @@ pub fn is_obsolete(open: &OpenStream, state: &State, peer: &Peer) -> bool {
         Request::Entries(request) if !request.is_exclusion => {
             let remaining = remove_received(&request.dots);
             let has_progress = remaining != *request.dots;
-            is_mostly_held(remaining, &state.whole, has_progress)
+            is_mostly_held(remaining, state.whole(), has_progress)
         }
         _ if !open.has_data => false,
-        Request::Entries(request) => {
-            is_mostly_held(remove_received(&inventory.archived.difference(&request.dots)), &state.whole, true)
-        }
+        Request::Entries(request) => is_mostly_held(
+            remove_received(&inventory.archived.difference(&request.dots)),
+            state.whole(),
+            true,
+        ),
         Request::CatchUp(CatchUp { scope, covered, purpose, .. }) => {
             let find_remaining =
                 || remove_received(&inventory.archived.difference(covered)).difference(&open.received.cut);
             match purpose {
                 Purpose::Active(_) => {
-                    !scope.is_subset(&state.active)
-                        || (state.visible != open.view.0.visible
-                            && is_mostly_held(find_remaining(), &state.visible, true))
+                    !scope.is_subset(state.active())
+                        || (state.visible() != open.view.0.visible()
+                            && is_mostly_held(find_remaining(), state.visible(), true))
                 }
                 Purpose::Gaps => find_unneeded_boards(open, state, scope) == **scope,
-                Purpose::Neighborhood { .. } => is_mostly_held(find_remaining(), &state.whole, true),
+                Purpose::Neighborhood { .. } => is_mostly_held(find_remaining(), state.whole(), true),
             }
         }
         _ => false,
@@ -83,31 +85,35 @@ pub fn is_obsolete(open: &OpenStream, state: &State, peer: &Peer) -> bool {
 /// Those of `boards` whose snapshots this device has ceased to need since the request of `open`, or has got since.
 pub fn find_obsolete_boards(open: &OpenStream, state: &State, boards: &BoardSet) -> BoardSet {
     let arrived = boards
-        .intersection(state.snapshots.get_complete_boards())
-        .difference(open.view.0.snapshots.get_complete_boards());
+        .intersection(state.snapshots().get_complete_boards())
+        .difference(open.view.0.snapshots().get_complete_boards());
     let usable = if arrived.is_empty() {
         arrived
     } else {
-        arrived.difference(&state.find_outdated_snapshots(&arrived))
+        arrived.difference(&state.snapshot_needs().find_outdated_snapshots(&arrived))
     };
     find_unneeded_boards(open, state, boards).union(&usable)
 }
 
 fn find_unneeded_boards(open: &OpenStream, state: &State, boards: &BoardSet) -> BoardSet {
     let [before, now] = [&*open.view.0, state].map(|state| {
-        let carried =
-            state.neighborhood.collect_requested_boards().union(&state.collect_fallback_boards(state.device));
-        carried.difference(&state.active).union(&state.list_needed_snapshots())
+        let carried = state
+            .relay()
+            .neighborhood()
+            .collect_requested_boards()
+            .union(&state.snapshot_needs().collect_fallback_boards(state.device()));
+        carried.difference(state.active()).union(&state.snapshot_needs().list_needed_snapshots())
     });
     boards.intersection(&before).difference(&now)
 }
 
 /// Whether this is a gateway whose `remaining` boards fill its cache, while a device has begun to wait for a snapshot.
 fn delays_requested_boards(open: &OpenStream, state: &State, remaining: &BoardSet) -> bool {
-    if !state.is_gateway() {
+    if !state.role().is_gateway() {
         return false;
     }
-    let [before, now] = [&*open.view.0, state].map(|state| state.neighborhood.collect_requested_boards());
-    let awaited = now.difference(&before).intersection(&state.joining);
-    !remaining.is_subset(&now) && !awaited.is_subset(state.snapshots.get_complete_boards())
+    let [before, now] =
+        [&*open.view.0, state].map(|state| state.relay().neighborhood().collect_requested_boards());
+    let awaited = now.difference(&before).intersection(state.joining());
+    !remaining.is_subset(&now) && !awaited.is_subset(state.snapshots().get_complete_boards())
 }

@@ -59,7 +59,7 @@ impl CrewRole {
                 claim.is_peer_archive = self.has_complete_archive(inputs);
             }
         });
-        if !channel.link.is_uplink() || inputs.state.is_archive {
+        if !channel.link.is_uplink() || inputs.state.role().is_archive() {
             self.set_phase(None, inputs);
             self.has_started = true;
         } else if !self.has_started {
@@ -120,7 +120,11 @@ impl CrewRole {
     fn find_relay_leader(&self, inputs: &Inputs<'_>, link: &Link) -> Option<DeviceId> {
         // A courier wants more than a leader downloads, and a gateway serves tablets that the leader never meets.
         let state = inputs.state;
-        if !link.is_uplink() || inputs.config.is_courier || state.is_gateway() || state.is_archive {
+        if !link.is_uplink()
+            || inputs.config.is_courier
+            || state.role().is_gateway()
+            || state.role().is_archive()
+        {
             return None;
         }
         let is_leader = |member: &LinkState| {
@@ -132,7 +136,7 @@ impl CrewRole {
             };
             has_download
                 && member.exchanges_relay_data
-                && (self.phase.is_none() || member.peer < state.device)
+                && (self.phase.is_none() || member.peer < state.device())
         };
         collect_crew(inputs).members.into_iter().find(is_leader).map(|member| member.peer)
     }
@@ -141,7 +145,7 @@ impl CrewRole {
         let (crew, now) = (collect_crew(inputs), inputs.now);
         let is_leader = |member: &LinkState| match get_phase(member, inputs) {
             Some(Phase::Downloading) => true,
-            Some(Phase::Claimed) => member.peer < inputs.state.device,
+            Some(Phase::Claimed) => member.peer < inputs.state.device(),
             _ => false,
         };
         if crew.members.iter().any(is_leader) {
@@ -163,7 +167,7 @@ impl CrewRole {
             let is_waiting = !leader.is_settled && channel.wait_until(start_ms + FORWARDING_TIMEOUT_MS, now);
             return !is_waiting && self.set_phase(None, inputs);
         }
-        if inputs.state.count_claimable_bytes() == 0 {
+        if inputs.state.budget().count_claimable_bytes() == 0 {
             self.set_phase(None, inputs);
             return true;
         }
@@ -174,7 +178,7 @@ impl CrewRole {
             member.is_settled
                 && (inputs.is_relaying()
                     || member.peer_claim.is_some()
-                    || member.peer_active.is_subset(&inputs.state.active))
+                    || member.peer_active.is_subset(inputs.state.active()))
         };
         let claimed_ms = self.phase.map_or(0, |(_, since_ms)| since_ms);
         let is_confirmed = crew.has_seen_claim && crew.members.iter().all(is_ready);
@@ -205,7 +209,7 @@ const MIN_LEADER_BUDGET_BYTES: u64 = 256 << 20;
 
 /// Whether crew mates may leave the relay data to this device.
 fn can_relay_for_crew(inputs: &Inputs<'_>) -> bool {
-    inputs.is_relaying() && inputs.state.volatile.relay_budget_bytes >= MIN_LEADER_BUDGET_BYTES
+    inputs.is_relaying() && inputs.state.settings().relay_budget_bytes >= MIN_LEADER_BUDGET_BYTES
 }
 
 fn collect_crew(inputs: &Inputs<'_>) -> Crew {

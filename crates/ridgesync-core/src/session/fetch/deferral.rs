@@ -16,14 +16,14 @@ pub struct Deferral {
 impl Deferral {
     /// The boards whose snapshots this session does not ask for yet.
     pub fn poll_deferred_boards(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> BoardSet {
-        if !channel.link.is_uplink() || inputs.state.joining.is_empty() {
+        if !channel.link.is_uplink() || inputs.state.joining().is_empty() {
             *self = Self::default();
             return BoardSet::default();
         }
         let (scheduler, now_ms) = (inputs.hub.lock_scheduler(), inputs.now.monotonic_ms);
         let members = scheduler.collect_crew(now_ms).members;
         let offered = members.iter().map(|member| member.peer_active.difference(&member.asked_boards));
-        let boards = BoardSet::union_all(offered).intersection(&inputs.state.joining);
+        let boards = BoardSet::union_all(offered).intersection(inputs.state.joining());
         if !boards.is_subset(&std::mem::replace(&mut self.offered_boards, boards.clone())) {
             self.start_ms = now_ms;
         }

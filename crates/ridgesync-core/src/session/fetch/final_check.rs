@@ -20,7 +20,7 @@ pub struct FinalCheck {
 
 impl FinalCheck {
     pub fn is_needed(Inputs { state, config, .. }: &Inputs<'_>) -> bool {
-        config.is_peer_archive && !state.is_archive
+        config.is_peer_archive && !state.role().is_archive()
     }
 
     /// `state` is the one from which the request was made.
@@ -32,7 +32,7 @@ impl FinalCheck {
     pub fn start_check(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> bool {
         let counts = count_entries(inputs.state, channel);
         // Either side can have evicted the history between two snapshots while they arrived.
-        let is_stale = self.check_count == 0 && inputs.state.has_begun_rebase();
+        let is_stale = self.check_count == 0 && inputs.state.snapshot_needs().has_begun_rebase();
         let is_due = Self::is_needed(inputs)
             && !channel.lifecycle.is_complete()
             && self.check_count < MAX_CHECK_COUNT
@@ -44,7 +44,14 @@ impl FinalCheck {
 
 /// An upload causes nothing that a device without boards needs.
 fn count_entries(state: &State, channel: &Channel) -> (u64, u64, DotSet) {
-    let sent_count =
-        if state.active.is_empty() && state.joining.is_empty() { 0 } else { channel.progress.entries_sent };
-    (state.select_own_dots(&state.visible).count_dots(), sent_count, state.get_awaited_translations().clone())
+    let sent_count = if state.active().is_empty() && state.joining().is_empty() {
+        0
+    } else {
+        channel.progress.entries_sent
+    };
+    (
+        state.select_own_dots(state.visible()).count_dots(),
+        sent_count,
+        state.get_awaited_translations().clone(),
+    )
 }

@@ -20,18 +20,19 @@ impl HistoryWait {
         let Inputs { state, config, now, hub, .. } = *inputs;
         let is_recent_archive =
             |(met_s, is_archive): &&(u64, bool)| *is_archive && met_s.abs_diff(now.wall_s) < MAX_LAG_S;
-        let Some((archive_s, _)) = state.meetings.values().filter(is_recent_archive).max() else {
+        let Some((archive_s, _)) = state.freshness().meetings().values().filter(is_recent_archive).max()
+        else {
             return false;
         };
-        if state.volatile.min_coalesced_count.is_some()
-            || (config.is_peer_archive || peer.is_gateway || state.is_gateway())
-            || !state.active.is_subset(&peer.active)
-            || !state.archive_expired.is_subset(&state.visible)
+        if state.settings().min_coalesced_count.is_some()
+            || (config.is_peer_archive || peer.is_gateway || state.role().is_gateway())
+            || !state.active().is_subset(&peer.active)
+            || !state.retention().archive_expired().is_subset(state.visible())
         {
             return false;
         }
-        let has_waited = state.lag.is_open()
-            && state.meetings.get(&config.peer).is_some_and(|(met_s, _)| met_s >= archive_s);
+        let has_waited = state.freshness().lag().is_open()
+            && state.freshness().meetings().get(&config.peer).is_some_and(|(met_s, _)| met_s >= archive_s);
         if !has_waited || hub.lock_scheduler().has_archive_link() {
             self.deadline_ms.get_or_insert(now.monotonic_ms + LIVE_TIMEOUT_MS);
         }

@@ -1,6 +1,6 @@
 //! Asks for the labels that lack a dot or a confirmed first name. `state::labels` explains those.
 
-use super::needs::{NAMES, Situation};
+use super::needs::{NAMES, RequestContext};
 use crate::session::channel::{Inputs, Peer};
 use crate::session::wire::Request;
 use crate::state::{Label, NameOrigin};
@@ -10,19 +10,21 @@ use crate::{BoardId, BoardSet};
 const MAX_RANGE_COUNT: usize = 256;
 
 /// Until a write-off, a first name hardly matters, so only an archive is asked for it, and only if its age is unknown.
-pub fn request_incomplete_labels(situation: &Situation<'_>) -> Option<Request> {
-    let Inputs { state, config, .. } = situation.inputs;
-    if state.is_archive || !situation.has_active_response() || situation.is_open(NAMES) {
+pub fn request_incomplete_labels(context: &RequestContext<'_>) -> Option<Request> {
+    let Inputs { state, config, .. } = context.inputs;
+    if state.role().is_archive() || !context.has_active_response() || context.is_open(NAMES) {
         return None;
     }
-    let unconfirmed = match (config.is_peer_archive, !state.applied_write_offs.is_empty()) {
-        (true, true) => state.labels.collect_unconfirmed_boards(NameOrigin::Cached),
-        (true, false) | (false, true) => state.labels.collect_unconfirmed_boards(NameOrigin::Unknown),
+    let unconfirmed = match (config.is_peer_archive, !state.notices().applied_write_offs().is_empty()) {
+        (true, true) => state.directory().labels().collect_unconfirmed_boards(NameOrigin::Cached),
+        (true, false) | (false, true) => {
+            state.directory().labels().collect_unconfirmed_boards(NameOrigin::Unknown)
+        }
         (false, false) => BoardSet::default(),
     };
-    let mut boards = unconfirmed.union(state.labels.get_incomplete_boards());
-    if !config.names && !situation.inputs.is_relaying() {
-        boards = boards.intersection(&state.active);
+    let mut boards = unconfirmed.union(state.directory().labels().get_incomplete_boards());
+    if !config.names && !context.inputs.is_relaying() {
+        boards = boards.intersection(state.active());
     }
     let boards = BoardSet::from_ranges(boards.ranges().iter().copied().take(MAX_RANGE_COUNT));
     (!boards.is_empty()).then(|| Request::Names(Some(boards.into())))
@@ -30,9 +32,13 @@ pub fn request_incomplete_labels(situation: &Situation<'_>) -> Option<Request> {
 
 /// Removes from the `renames` of `peer` those that may precede a name of unknown age, unless it stores their board.
 pub fn remove_incomparable_renames(renames: &mut Vec<(BoardId, Label)>, inputs: &Inputs<'_>, peer: &Peer) {
-    let unknown =
-        inputs.state.labels.collect_unconfirmed_boards(NameOrigin::Unknown).difference(&peer.active);
-    let has_stamp = |board| inputs.state.collect_label(board).list_renames().next().is_some();
+    let unknown = inputs
+        .state
+        .directory()
+        .labels()
+        .collect_unconfirmed_boards(NameOrigin::Unknown)
+        .difference(&peer.active);
+    let has_stamp = |board| inputs.state.directory().collect_label(board).list_renames().next().is_some();
     renames
         .retain(|(board, _)| inputs.config.is_peer_archive || !unknown.contains(*board) || has_stamp(*board));
 }

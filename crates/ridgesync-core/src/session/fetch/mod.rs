@@ -32,7 +32,7 @@ use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
 use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_SNAPSHOTS, URGENT};
-use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED, UNCONFIRMED_NAMES};
+use self::needs::{RequestContext, Round, SNAPSHOTS, STREAMS, UNARCHIVED, UNCONFIRMED_NAMES};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
 use self::replacements::request_replacements;
@@ -109,7 +109,7 @@ impl Fetch {
     pub fn count_awaited_entries(&self, inputs: &Inputs<'_>, channel: &Channel) -> Option<u64> {
         let streams = self.streams.iter().filter(|(stream, _)| stream.get_priority() == Priority::Active);
         let counts = streams.map(|(_, open)| match &open.request {
-            Request::Entries(request) => request.dots.difference(&inputs.state.whole).count_dots(),
+            Request::Entries(request) => request.dots.difference(inputs.state.whole()).count_dots(),
             _ => channel.progress.expected_entries.saturating_sub(channel.progress.entries_received),
         });
         counts.max()
@@ -124,7 +124,7 @@ impl Fetch {
         self.streams.iter().filter(|(stream, _)| stream.is_urgent()).all(|(_, open)| {
             let state = &open.view.0;
             matches!(&open.request, Request::Snapshots(request)
-                if request.boards.is_subset(&state.joining.intersection(state.snapshots.get_complete_boards())))
+                if request.boards.is_subset(&state.joining().intersection(state.snapshots().get_complete_boards())))
         })
     }
 
@@ -162,7 +162,7 @@ impl Fetch {
         if open.outcome.has_more.is_some() {
             channel.link.end_response();
             // The steps that wait for any response to end do so also if this one began in the same call.
-            if stream.is_urgent() && open.has_data && !inputs.state.is_archive {
+            if stream.is_urgent() && open.has_data && !inputs.state.role().is_archive() {
                 channel.deliveries.push(Delivery::Download(inputs.config.peer, Download::Idle));
             }
             // A join that this peer has served does not wait for the catch-up of another session.
@@ -271,8 +271,8 @@ impl Fetch {
             return;
         }
         let demand = Demand::new(state, index);
-        if index == URGENT && !self.unserved_dots.intersection(&state.visible).is_empty() {
-            self.unserved_dots = self.unserved_dots.difference(&state.visible);
+        if index == URGENT && !self.unserved_dots.intersection(state.visible()).is_empty() {
+            self.unserved_dots = self.unserved_dots.difference(state.visible());
         } else if previous
             .is_some_and(|round| (round.news_count, &round.demand) == (peer.news_count, &demand))
         {
@@ -290,13 +290,16 @@ impl Fetch {
             // On a local link the last stream brings the whole entries, so only steps make the neighborhood worth
             // asking for again.
             let has_steps = std::mem::replace(&mut self.steps_count, peer.steps_count) != peer.steps_count;
-            if !has_steps && !channel.link.is_uplink() && state.count_spare_relay_bytes() > 0 {
+            if !has_steps && !channel.link.is_uplink() && state.budget().count_spare_relay_bytes() > 0 {
                 round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
             }
         }
         if index == REPLACEMENT && previous.is_some() {
             // A staged snapshot that cannot be shown is replaced once in a session.
-            let complete = state.list_replacements().intersection(state.snapshots.get_complete_boards());
+            let complete = state
+                .snapshot_needs()
+                .list_replacements()
+                .intersection(state.snapshots().get_complete_boards());
             round.snapshot_boards = complete.difference(&state.find_premature_replacements());
         }
         self.rounds[index] = Some(round);
@@ -377,10 +380,11 @@ impl Fetch {
             self.is_deferring = !deferred_boards.is_empty();
         }
         // The peer can limit what this device holds back only once a request has named its active boards.
-        let has_named_boards = inputs.state.is_archive || self.announced_scope.is_some();
+        let has_named_boards = inputs.state.role().is_archive() || self.announced_scope.is_some();
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
-        let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
+        let takes_names =
+            inputs.config.names || !inputs.state.active().is_subset(inputs.state.directory().boards());
         let takes_renames = inputs.config.names && !self.has_finished[RELAY];
         let is_allowed = |stream| match stream {
             RENAMES => takes_renames,
@@ -393,7 +397,7 @@ impl Fetch {
         for &stream in STREAMS[index].iter().filter(|stream| is_allowed(**stream)) {
             let open_streams: Vec<Stream> =
                 self.streams.keys().copied().filter(|open| !(ignores_urgent && open.is_urgent())).collect();
-            let situation = Situation {
+            let context = RequestContext {
                 inputs: *inputs,
                 peer,
                 link: &channel.link,
@@ -406,7 +410,7 @@ impl Fetch {
             };
             let create_request = [create_urgent_request, create_relay_request, request_replacements][index];
             let Some(request) =
-                (!situation.is_open(stream)).then(|| create_request(stream, &situation)).flatten()
+                (!context.is_open(stream)).then(|| create_request(stream, &context)).flatten()
             else {
                 continue;
             };
@@ -442,7 +446,7 @@ impl Fetch {
             }
             Request::Snapshots(request) => {
                 round.snapshot_boards = round.snapshot_boards.union(&request.boards);
-                let replaced = request.boards.intersection(inputs.state.snapshots.get_complete_boards());
+                let replaced = request.boards.intersection(inputs.state.snapshots().get_complete_boards());
                 if !replaced.is_subset(&self.refreshed_boards) {
                     let interval_ms =
                         (4 * self.refresh_ms.1).clamp(REFRESH_INTERVALS_MS.0, REFRESH_INTERVALS_MS.1);
@@ -466,7 +470,7 @@ impl Fetch {
     ) {
         let now_ms = inputs.now.monotonic_ms;
         for (stream, open) in self.streams.iter_mut().filter(|(_, open)| !open.outcome.is_cancelled) {
-            let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.is_gateway();
+            let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.role().is_gateway();
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
@@ -505,21 +509,22 @@ impl Fetch {
             // Pieces that the replica has dropped again would be asked for without end.
             Request::Snapshots(request) => {
                 let [bytes, earlier_bytes] =
-                    [state, before].map(|state| state.snapshots.count_staged_bytes(&request.boards));
-                bytes != earlier_bytes || state.counters.cursor != before.counters.cursor
+                    [state, before].map(|state| state.snapshots().count_staged_bytes(&request.boards));
+                bytes != earlier_bytes || state.counters().cursor() != before.counters().cursor()
             }
-            _ => state.volatile.update_count != before.volatile.update_count,
+            _ => state.relay().update_count() != before.relay().update_count(),
         };
-        let has_progress = has_new_data || state.whole != before.whole || state.visible != before.visible;
+        let has_progress =
+            has_new_data || state.whole() != before.whole() || state.visible() != before.visible();
         let is_continued = is_obsolete || (has_more == Some(true) && has_progress && !is_cancelled);
         let has_failed = match &open.request {
             _ if is_cancelled => true,
             Request::CatchUp(request) if stream == ACTIVE => {
                 // Another session or a change of the boards has overtaken the response, or entries that it skipped
                 // have been evicted.
-                reached.as_ref().is_some_and(|(cut, _)| !cut.is_subset(&state.visible))
+                reached.as_ref().is_some_and(|(cut, _)| !cut.is_subset(state.visible()))
                     || (has_more == Some(true) && inputs.config.is_peer_archive)
-                    || (is_stale && !state.needs_rebase() && !state.visible.is_subset(&request.from))
+                    || (is_stale && !state.needs_rebase() && !state.visible().is_subset(&request.from))
             }
             _ => false,
         };
@@ -540,7 +545,7 @@ impl Fetch {
                 let unserved = request
                     .boards
                     .difference(&open.received.boards)
-                    .difference(&state.list_needed_snapshots());
+                    .difference(&state.snapshot_needs().list_needed_snapshots());
                 self.refreshed_boards = self.refreshed_boards.difference(&unserved);
             }
             (Request::CatchUp(_), Some((_, scope))) if !has_failed && stream != GAPS => {
@@ -577,7 +582,7 @@ impl Fetch {
             .filter(|round| self.is_idle(URGENT) && round.news_count == peer.news_count);
         let is_settled = round.is_some() && !self.streams.contains_key(&UNARCHIVED);
         // A gateway takes snapshots from tablets as relay data.
-        let asking_round = match inputs.state.is_gateway() {
+        let asking_round = match inputs.state.role().is_gateway() {
             true => self.rounds[RELAY]
                 .as_ref()
                 .filter(|round| round.is_listed && !self.streams.contains_key(&CARRIED_SNAPSHOTS)),
@@ -595,7 +600,7 @@ impl Fetch {
 /// The archived entries that `peer` shows beyond both the request and the response of the `ended` stream.
 fn find_unserved_dots(ended: &OpenStream, peer: &Peer) -> DotSet {
     let Some(inventory) = &peer.inventory else { return DotSet::new() };
-    let missing = inventory.visible.intersection(&inventory.archived).difference(&ended.view.0.visible);
+    let missing = inventory.visible.intersection(&inventory.archived).difference(ended.view.0.visible());
     ended.outcome.reached.iter().fold(missing, |missing, (cut, _)| missing.difference(cut))
 }
 

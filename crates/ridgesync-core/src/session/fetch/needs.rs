@@ -90,21 +90,25 @@ pub struct Demand {
 
 impl Demand {
     pub fn new(state: &State, index: usize) -> Self {
-        if state.is_archive {
+        if state.role().is_archive() {
             return Self::default();
         } else if index == REPLACEMENT {
-            return Self { needed_boards: state.collect_defective_copies(), ..Self::default() };
+            return Self {
+                needed_boards: state.snapshot_needs().collect_defective_copies(),
+                ..Self::default()
+            };
         }
         let mut demand = Self {
-            active: state.active.clone(),
-            needed_boards: state.list_needed_snapshots(),
+            active: state.active().clone(),
+            needed_boards: state.snapshot_needs().list_needed_snapshots(),
             ..Self::default()
         };
         if index == RELAY {
-            demand.requested_boards = state.neighborhood.collect_requested_boards();
-            demand.history_boards = state.neighborhood.collect_history_boards();
-            demand.neighborhood_boards = [0, 1, 2].map(|index| state.neighborhood.get_boards(index));
-            demand.refill_dots = state.neighborhood.collect_refill_dots(state.device);
+            demand.requested_boards = state.relay().neighborhood().collect_requested_boards();
+            demand.history_boards = state.relay().neighborhood().collect_history_boards();
+            demand.neighborhood_boards =
+                [0, 1, 2].map(|index| state.relay().neighborhood().get_boards(index));
+            demand.refill_dots = state.relay().neighborhood().collect_refill_dots(state.device());
         }
         demand
     }
@@ -117,7 +121,7 @@ impl Demand {
 }
 
 /// What the choice of a request depends on.
-pub struct Situation<'a> {
+pub struct RequestContext<'a> {
     pub inputs: Inputs<'a>,
     pub peer: &'a Peer,
     pub link: &'a Link,
@@ -134,7 +138,7 @@ pub struct Situation<'a> {
     pub announced_scope: Option<&'a BoardSet>,
 }
 
-impl Situation<'_> {
+impl RequestContext<'_> {
     pub fn is_open(&self, stream: Stream) -> bool {
         self.open_streams.contains(&stream)
     }

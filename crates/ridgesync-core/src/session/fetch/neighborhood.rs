@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::needs::{MAX_REQUEST_COUNT, Situation};
+use super::needs::{MAX_REQUEST_COUNT, RequestContext};
 use crate::session::channel::Inputs;
 use crate::session::wire::{CatchUp, Purpose, Request, Stream};
 use crate::{BoardSet, Cut, DotSet};
@@ -13,23 +13,24 @@ pub fn request_neighborhood(
     stream: Stream,
     boards: &BoardSet,
     floor: &DotSet,
-    situation: &Situation<'_>,
+    context: &RequestContext<'_>,
 ) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
+    let RequestContext { inputs: Inputs { state, config, .. }, round, .. } = *context;
     let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
-    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_claimable_bytes() == 0 {
+    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.budget().count_claimable_bytes() == 0
+    {
         return None;
     }
-    let floor = Cut::find_within(floor.union(&state.relay_floor));
-    let goal = situation.peer.inventory.as_ref()?.archived.difference(&floor);
+    let floor = Cut::find_within(floor.union(state.retention().relay_floor()));
+    let goal = context.peer.inventory.as_ref()?.archived.difference(&floor);
     // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
-    let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
-    let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
-    let behind = state.coverage.find_uncovered_boards(&boards, &goal.difference(&state.whole));
+    let is_reached = config.is_peer_archive && context.has_active_response() && !state.needs_rebase();
+    let goal = if is_reached { goal.intersection(state.visible()) } else { goal };
+    let behind = state.log().coverage().find_uncovered_boards(&boards, &goal.difference(state.whole()));
     // An urgent request also subscribes to its boards.
     let subscribes = stream.is_urgent() && config.is_live;
-    let behind = if subscribes { behind.union(&boards.difference(&state.active)) } else { behind };
-    let classes = state.coverage.partition(&behind, &state.whole);
+    let behind = if subscribes { behind.union(&boards.difference(state.active())) } else { behind };
+    let classes = state.log().partition(&behind);
     let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
     let (boards, covered) = if is_last_request {
         classes
@@ -41,9 +42,9 @@ pub fn request_neighborhood(
     };
     let covered = covered.union(&floor);
     let from = state.join_known_cuts(&floor, &covered);
-    let covered = covered.intersection(&state.archived).union(&from);
+    let covered = covered.intersection(state.archived()).union(&from);
     let surplus_counts = if is_last_request && !config.is_peer_archive {
-        count_surpluses(&classes, &state.archived.difference(&covered))
+        count_surpluses(&classes, &state.archived().difference(&covered))
     } else {
         Vec::new()
     };

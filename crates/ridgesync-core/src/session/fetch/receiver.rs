@@ -77,7 +77,7 @@ impl OpenStream {
     pub fn has_lost_transfer(&self, state: &State) -> bool {
         matches!(self.receiver, Receiver::Transfer(_))
             && self.outcome.reached.is_none()
-            && state.transfer.is_none()
+            && state.transfers().staged().is_none()
     }
 
     pub fn receive_response(
@@ -171,7 +171,7 @@ impl OpenStream {
                         deferred
                     }
                     _ if stream == REPLACING_SNAPSHOTS => {
-                        DeferredPieces::new(state.collect_awaited_defective_snapshots())
+                        DeferredPieces::new(state.snapshot_needs().collect_awaited_defective_snapshots())
                     }
                     _ => DeferredPieces::new(BoardSet::default()),
                 };

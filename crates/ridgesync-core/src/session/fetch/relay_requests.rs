@@ -3,7 +3,7 @@
 use super::carried_snapshots::request_carried_snapshots;
 use super::labels::request_incomplete_labels;
 use super::needs::{
-    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, Situation,
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, RequestContext,
     UNARCHIVED, UNCONFIRMED_NAMES,
 };
 use super::neighborhood::request_neighborhood;
@@ -15,9 +15,9 @@ use crate::state::State;
 use crate::{BoardSet, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
-pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
-    let inventory = situation.peer.inventory.as_ref()?;
+pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Option<Request> {
+    let RequestContext { inputs: Inputs { state, config, .. }, round, .. } = *context;
+    let inventory = context.peer.inventory.as_ref()?;
     let is_new = |request: &Request| {
         round.is_due(stream)
             || (round.count_requests(stream) < MAX_REQUEST_COUNT
@@ -25,43 +25,45 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
     };
     match stream {
         // A board that was joined from the log has had no snapshot to bring its name.
-        NAMES if !config.names && !situation.inputs.is_relaying() => round
+        NAMES if !config.names && !context.inputs.is_relaying() => round
             .is_due(stream)
-            .then(|| Request::Names(Some(state.active.difference(&state.directory).into()))),
+            .then(|| Request::Names(Some(state.active().difference(state.directory().boards()).into()))),
         // The peer's directory can arrive in two parts.
-        NAMES => request_names(situation, inventory).filter(is_new),
-        UNCONFIRMED_NAMES => request_incomplete_labels(situation).filter(is_new),
+        NAMES => request_names(context, inventory).filter(is_new),
+        UNCONFIRMED_NAMES => request_incomplete_labels(context).filter(is_new),
         RENAMES if round.is_due(stream) => {
-            let boards = state.directory.difference(&state.active.difference(&state.hidden));
+            let boards = state.directory().boards().difference(&state.active().difference(state.hidden()));
             Some(Request::Renames(boards.into()))
         }
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
-            request_undelivered_entries(state, unarchived.difference(&state.relay_floor))
+            request_undelivered_entries(state, unarchived.difference(state.retention().relay_floor()))
         }
         // Earlier streams make some of these entries unnecessary, and measure the link.
         ARCHIVED
             if round.is_due(stream)
-                && situation.open_streams.iter().all(|open| matches!(*open, NAMES | UNCONFIRMED_NAMES)) =>
+                && context.open_streams.iter().all(|open| matches!(*open, NAMES | UNCONFIRMED_NAMES)) =>
         {
-            request_archived_entries(situation, inventory)
+            request_archived_entries(context, inventory)
         }
-        _ if state.is_archive => None,
+        _ if state.role().is_archive() => None,
         REFILL if round.is_due(stream) => {
-            let dots = state.neighborhood.collect_refill_dots(config.peer).intersection(&inventory.archived);
+            let dots = state
+                .relay()
+                .neighborhood()
+                .collect_refill_dots(config.peer)
+                .intersection(&inventory.archived);
             request_undelivered_entries(state, dots)
         }
-        NEIGHBORHOOD => {
-            request_neighborhood(stream, &select_neighborhood(situation)?, &DotSet::new(), situation)
-        }
+        NEIGHBORHOOD => request_neighborhood(stream, &select_neighborhood(context)?, &DotSet::new(), context),
         CARRIED_SNAPSHOTS => {
-            let requested = state.neighborhood.list_foreign_requests(config.peer);
-            request_gateway_boards(situation, &requested)
-                .or_else(|| request_carried_snapshots(situation, &requested))
+            let requested = state.relay().neighborhood().list_foreign_requests(config.peer);
+            request_gateway_boards(context, &requested)
+                .or_else(|| request_carried_snapshots(context, &requested))
                 .or_else(|| {
-                    let boards =
-                        (!situation.link.is_uplink()).then(|| state.collect_fallback_boards(config.peer))?;
-                    request_carried_snapshots(situation, &[boards])
+                    let boards = (!context.link.is_uplink())
+                        .then(|| state.snapshot_needs().collect_fallback_boards(config.peer))?;
+                    request_carried_snapshots(context, &[boards])
                 })
         }
         _ => None,
@@ -71,48 +73,53 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
 /// Whether a link leaves out the archived entries that neither this device nor its neighborhood needs. A link on
 /// standby is not worth a measurement.
 pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
-    !inputs.state.is_archive && !inputs.config.is_courier && (link.is_known_uplink() || inputs.is_standby())
+    !inputs.state.role().is_archive()
+        && !inputs.config.is_courier
+        && (link.is_known_uplink() || inputs.is_standby())
 }
 
 /// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries. Unarchived
 /// ones also displace those of a refill.
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
-    let dots = Some(dots.difference(&state.whole).difference(&state.volatile.oversized_dots))
+    let dots = Some(dots.difference(state.whole()).difference(state.relay().oversized_dots()))
         .filter(|dots| !dots.is_empty())?;
-    let (byte_limit, reserve_bytes) = (state.count_claimable_bytes(), state.get_relay_reserve_bytes());
+    let (byte_limit, reserve_bytes) =
+        (state.budget().count_claimable_bytes(), state.budget().get_relay_reserve_bytes());
     let can_displace_refill =
-        || !dots.is_subset(&state.archived) && !state.collect_carried_refill_dots().is_empty();
+        || !dots.is_subset(state.archived()) && !state.budget().collect_carried_refill_dots().is_empty();
     let can_displace = byte_limit < reserve_bytes
-        && (!state.collect_displaceable_dots().is_empty() || can_displace_refill());
+        && (!state.budget().collect_displaceable_dots().is_empty() || can_displace_refill());
     can_displace
-        .then(|| request_entries(dots.difference(&state.upstream_dots), reserve_bytes))
+        .then(|| request_entries(dots.difference(state.custody().upstream_dots()), reserve_bytes))
         .flatten()
         .or_else(|| request_entries(dots, byte_limit))
 }
 
-fn request_names(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {
-    let state = situation.inputs.state;
+fn request_names(context: &RequestContext<'_>, inventory: &Inventory) -> Option<Request> {
+    let state = context.inputs.state;
     match &inventory.directory {
         Some(directory) => {
-            let boards = directory.difference(&state.directory);
+            let boards = directory.difference(state.directory().boards());
             (!boards.is_empty()).then(|| Request::Names(Some(boards.into())))
         }
         // The names that only this device has hide as many of the archive's.
-        None => (inventory.name_count as usize != state.directory.len() || situation.round.news_count == 0)
+        None => (inventory.name_count as usize != state.directory().boards().len()
+            || context.round.news_count == 0)
             .then_some(Request::Names(None)),
     }
 }
 
-fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {
-    let state = situation.inputs.state;
-    if state.is_archive {
-        return request_entries(inventory.archived.difference(&state.whole), u64::MAX);
+fn request_archived_entries(context: &RequestContext<'_>, inventory: &Inventory) -> Option<Request> {
+    let state = context.inputs.state;
+    if state.role().is_archive() {
+        return request_entries(inventory.archived.difference(state.whole()), u64::MAX);
     }
-    if is_history_metered(&situation.inputs, situation.link) {
+    if is_history_metered(&context.inputs, context.link) {
         return None;
     }
-    let excluded = state.whole.union(&state.relay_floor).union(&state.added.trimmed_cut);
-    let byte_limit = state.count_spare_relay_bytes();
+    let excluded =
+        state.whole().union(state.retention().relay_floor()).union(state.retention().trimmed_cut());
+    let byte_limit = state.budget().count_spare_relay_bytes();
     let is_useful = byte_limit > 0 && !inventory.archived.is_subset(&excluded);
     let entries = Entries {
         dots: excluded.into(),
@@ -125,39 +132,41 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
 
 /// The boards of the neighborhood that are worth the link's bytes, unless their request must wait. One request has all,
 /// since each further one repeats the entries that span both scopes.
-fn select_neighborhood(situation: &Situation<'_>) -> Option<BoardSet> {
-    let Situation { inputs: Inputs { state, config, .. }, link, .. } = *situation;
+fn select_neighborhood(context: &RequestContext<'_>) -> Option<BoardSet> {
+    let RequestContext { inputs: Inputs { state, config, .. }, link, .. } = *context;
     // The urgent responses change the coverage of these boards.
-    if situation.open_streams.first().is_some_and(|open| open.is_urgent()) {
+    if context.open_streams.first().is_some_and(|open| open.is_urgent()) {
         return None;
     }
-    let (boards, history_boards) =
-        (state.neighborhood.collect_all_boards(), state.neighborhood.collect_history_boards());
+    let (boards, history_boards) = (
+        state.relay().neighborhood().collect_all_boards(),
+        state.relay().neighborhood().collect_history_boards(),
+    );
     // A gateway that lacks the history before one board's snapshot must send a staler tablet snapshots of all its boards.
-    if !link.is_uplink() || (state.is_gateway() && config.is_peer_archive) {
-        return Some(boards.union(&state.active));
+    if !link.is_uplink() || (state.role().is_gateway() && config.is_peer_archive) {
+        return Some(boards.union(state.active()));
     }
     // The history of boards that this device has as state is worth a second download only for another crew, which
     // needs it together with that of its other boards. A tablet's uplink is too scarce to fill a gateway's cache.
-    Some(if state.is_gateway() {
-        boards.difference(&state.active).union(&history_boards)
-    } else if boards.is_subset(&state.active.union(&collect_boards(situation.crew))) {
+    Some(if state.role().is_gateway() {
+        boards.difference(state.active()).union(&history_boards)
+    } else if boards.is_subset(&state.active().union(&collect_boards(context.crew))) {
         history_boards
     } else {
-        boards.union(&state.active)
+        boards.union(state.active())
     })
 }
 
 /// Asks a tablet for the snapshots that this gateway needs. A tablet's uplink is too scarce to fill a cache, so it
 /// carries only those that another device has `requested`.
-fn request_gateway_boards(situation: &Situation<'_>, requested: &[BoardSet]) -> Option<Request> {
-    let Inputs { state, config, .. } = situation.inputs;
-    if !state.is_gateway() || config.is_peer_archive {
+fn request_gateway_boards(context: &RequestContext<'_>, requested: &[BoardSet]) -> Option<Request> {
+    let Inputs { state, config, .. } = context.inputs;
+    if !state.role().is_gateway() || config.is_peer_archive {
         None
-    } else if situation.link.is_uplink() {
-        let unrequested = state.joining.difference(&BoardSet::union_all(requested.iter().cloned()));
-        request_own_boards(&Situation { deferred_boards: &unrequested, ..*situation })
+    } else if context.link.is_uplink() {
+        let unrequested = state.joining().difference(&BoardSet::union_all(requested.iter().cloned()));
+        request_own_boards(&RequestContext { deferred_boards: &unrequested, ..*context })
     } else {
-        request_own_boards(situation)
+        request_own_boards(context)
     }
 }

@@ -7,7 +7,7 @@ use crate::items::{BoardMap, BoardState};
 use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{Frame, SnapshotRun};
-use crate::state::{Label, Origin, Piece, StagingOptions};
+use crate::state::{Label, Piece, SnapshotCut, StagingOptions};
 use crate::{BoardId, BoardSet, DecodeError, Delivery};
 
 /// Buffers the pieces of `boards` across the runs of a response, until a board's last piece arrives. Staging the first
@@ -24,8 +24,8 @@ impl DeferredPieces {
 }
 
 pub struct SnapshotReceiver {
-    origin: Origin,
-    origin_id: u64,
+    snapshot_cut: SnapshotCut,
+    cut_id: u64,
     options: StagingOptions,
     reader: SlotReader,
     /// The boards whose heads have not arrived, and the ranges of those that the run has in part.
@@ -48,7 +48,7 @@ impl SnapshotReceiver {
             return Err(DecodeError::Malformed("a snapshot has an empty range of item ids"));
         }
         deliveries.push(Delivery::Archived(run.archived.set));
-        let origin = Origin {
+        let snapshot_cut = SnapshotCut {
             dependencies: decode_heads(&run.dependencies, &run.cut)?,
             cut: run.cut.set.try_into()?,
             stamp: run.stamp,
@@ -56,8 +56,8 @@ impl SnapshotReceiver {
         };
         let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
         Ok(Self {
-            origin_id: origin.compute_id(),
-            origin,
+            cut_id: snapshot_cut.compute_id(),
+            snapshot_cut,
             options,
             reader: SlotReader::new(context, BoardMap::default()),
             later_boards: run.boards.iter().collect(),
@@ -75,8 +75,8 @@ impl SnapshotReceiver {
                 .pop_front()
                 .ok_or(DecodeError::Malformed("snapshots have more heads than boards"))?;
             let (start, end) = self.ranges.remove(&board).unwrap_or_default();
-            let heads = decode_heads(&heads, &self.origin.cut)?;
-            let piece = Piece { origin_id: self.origin_id, heads, start, end, slots: BoardState::default() };
+            let heads = decode_heads(&heads, &self.snapshot_cut.cut)?;
+            let piece = Piece { cut_id: self.cut_id, heads, start, end, slots: BoardState::default() };
             self.open_pieces.push_back((board, piece));
             self.labels.extend(label.filter(Label::is_valid).map(|label| (board, label)));
         }
@@ -121,14 +121,14 @@ impl SnapshotReceiver {
         }
         for (board, piece) in self.pieces.extract_if(.., |(board, _)| deferred.boards.contains(*board)) {
             let (buffered, is_last) = (deferred.deliveries.entry(board).or_default(), piece.end.is_none());
-            buffered.push(Delivery::Snapshots(self.origin.clone(), vec![(board, piece)], self.options));
+            buffered.push(Delivery::Snapshots(self.snapshot_cut.clone(), vec![(board, piece)], self.options));
             if is_last {
                 deliveries.append(buffered);
             }
         }
         if !self.pieces.is_empty() {
             deliveries.push(Delivery::Snapshots(
-                self.origin.clone(),
+                self.snapshot_cut.clone(),
                 std::mem::take(&mut self.pieces),
                 self.options,
             ));

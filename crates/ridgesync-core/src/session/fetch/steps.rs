@@ -3,7 +3,6 @@
 //! Entries are stored as they arrive and count as coverage, so an interrupted step resumes where it stopped, from any
 //! peer. Only a step makes them visible.
 
-use crate::board_set::Scope;
 use crate::items::BoardMap;
 use crate::session::channel::{Channel, create_stream_context};
 use crate::session::codec::FrameDecoder;
@@ -11,6 +10,7 @@ use crate::session::frames::check_whole;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{CatchUp, Frame, Purpose, Step, Steps};
 use crate::state::{HeadSummary, KnownCut, State};
+use crate::types::board_set::Scope;
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 pub struct StepReceiver {
@@ -52,9 +52,9 @@ impl StepReceiver {
             base: steps.base.set,
             covered_scope,
             known,
-            removal_count: state.volatile.removal_count,
+            removal_count: state.log().removal_count(),
             dependencies,
-            dictionary: steps.uses_dictionary.then(|| state.boards.clone()),
+            dictionary: steps.uses_dictionary.then(|| state.boards().clone()),
             decoder: None,
             delivered: DotSet::new(),
             delivered_on_scope: DotSet::new(),
@@ -105,7 +105,7 @@ impl StepReceiver {
             self.deliver_coverage(&cut, deliveries);
             deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone().try_into()?, summary }));
         }
-        deliveries.extend(step.age.map(|age| Delivery::Age(age, cut)));
+        deliveries.extend(step.archive_time.map(|archive_time| Delivery::ArchiveTime(archive_time, cut)));
         Ok(())
     }
 

@@ -41,7 +41,7 @@ impl TransferReceiver {
         }
         let (overlap, dictionary) = match &header.shared {
             Some(shared) => read_overlap(&sets.base.difference(&shared.base), state, inputs)?,
-            None => (Overlap::default(), state.boards.clone()),
+            None => (Overlap::default(), state.boards().clone()),
         };
         let (scope, shown) = header
             .shared
@@ -64,7 +64,7 @@ impl TransferReceiver {
             cut: sets.cut.set,
             scope: sets.scope.set,
             write_off_digest: active.write_off_digest,
-            age: header.age,
+            archive_time: header.archive_time,
             entry_count: header.entry_count,
             next: Some(SlotPosition::default()),
             ..StateTransfer::default()
@@ -125,9 +125,9 @@ fn read_overlap(
 ) -> Result<(Overlap, BoardMap), SessionError> {
     let mut entries = Vec::new();
     inputs.store.scan_dots(dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
-    if entries.len() as u64 != dots.count_dots() || !dots.is_subset(&state.visible) {
+    if entries.len() as u64 != dots.count_dots() || !dots.is_subset(state.visible()) {
         return Err(DecodeError::Malformed("a shared transfer repeats entries that the log lacks").into());
     }
     entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-    Ok(Overlap::new(&entries, &state.boards))
+    Ok(Overlap::new(&entries, state.boards()))
 }

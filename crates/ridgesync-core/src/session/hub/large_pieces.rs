@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lock;
 use crate::BoardId;
-use crate::state::{Defect, Origin, Piece};
+use crate::state::{Defect, Piece, SnapshotCut};
 
 /// The oldest pieces are forgotten above this many bytes of slots. Unchanged ones share the memory of their board.
 const MAX_KEPT_BYTES: u64 = 64 << 20;
@@ -24,7 +24,7 @@ pub struct LargePiece {
     pub frame_hash: u64,
     pub board: BoardId,
     pub piece: Piece,
-    pub origin: Origin,
+    pub snapshot_cut: SnapshotCut,
     pub defect: Option<Defect>,
     /// The store format of the release that took the piece. That of an earlier release is not sent again.
     pub store_format: u32,

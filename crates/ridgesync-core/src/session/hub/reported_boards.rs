@@ -5,10 +5,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::board_set::BoardFilter;
-use crate::peer_cache::CacheKey;
 use crate::state::State;
 use crate::store::StoreReader;
+use crate::store::peer_cache::CacheKey;
+use crate::types::board_set::BoardFilter;
 use crate::{BoardSet, DeviceId};
 
 /// A device that has not reported for this long has left the fleet, or changed its boards.
@@ -50,7 +50,7 @@ impl ReportedBoards {
     }
 
     fn load_profiles(&mut self, state: &State, store: &dyn StoreReader, wall_s: u64) {
-        for (&device, stored) in &state.reports {
+        for (&device, stored) in state.freshness().reports() {
             let is_recent = stored.report.contact_s.abs_diff(wall_s) < REPORT_LIFETIME_S;
             match stored.profile.as_ref().filter(|_| is_recent) {
                 Some(profile) if self.0.get(&device).is_some_and(|(hash, _)| *hash == profile.hash) => {}

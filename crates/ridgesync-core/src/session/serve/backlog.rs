@@ -4,9 +4,9 @@
 //! boards, archived entries on the others could only wait there. Unarchived entries, and steps on boards that
 //! the peer does not store, are never withheld.
 
-use crate::board_set::BoardFilter;
 use crate::session::channel::{Inputs, Peer};
 use crate::store::StoreError;
+use crate::types::board_set::BoardFilter;
 use crate::{BoardSet, Dot, DotRange, DotSet, ProtocolPath};
 
 /// The log is searched in parts of this many dots.
@@ -34,7 +34,7 @@ impl<'a> Backlog<'a> {
 
     /// `dots` without the backlog, if that is too large.
     pub fn restrict_entries(&self, dots: DotSet) -> Result<DotSet, StoreError> {
-        if dots.intersection(&self.inputs.state.archived).is_subset(&self.peer.visible) {
+        if dots.intersection(self.inputs.state.archived()).is_subset(&self.peer.visible) {
             return Ok(dots);
         }
         Ok(dots.difference(&self.find_excess(u64::MAX)?))
@@ -44,9 +44,9 @@ impl<'a> Backlog<'a> {
     /// after more than `search_limit` entries of it.
     fn find_excess(&self, search_limit: u64) -> Result<DotSet, StoreError> {
         let Inputs { state, store, hub, .. } = self.inputs;
-        let candidates = state.archived.difference(&self.peer.visible);
+        let candidates = state.archived().difference(&self.peer.visible);
         // An archive can serve every board, so the peer's next request makes its backlog visible.
-        if state.is_archive || self.peer.active.is_empty() || candidates.count_dots() <= self.limit {
+        if state.role().is_archive() || self.peer.active.is_empty() || candidates.count_dots() <= self.limit {
             return Ok(DotSet::new());
         }
         let (filter, mut backlog) = (BoardFilter::new(&self.peer.active), Vec::new());

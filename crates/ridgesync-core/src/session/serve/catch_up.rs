@@ -84,11 +84,14 @@ fn plan_own_reply<'a>(
     let inputs = plan.inputs;
     plan.choose_target(channel.link.is_uplink())?;
     let mut opening = Vec::from_iter(plan.lost_cut.take().map(|cut| Response::Stale(cut.into())));
-    let (has_boards, archived) = (plan.has_boards(), &inputs.state.archived);
+    let (has_boards, archived) = (plan.has_boards(), inputs.state.archived());
     let min_count = get_min_transfer_count(&plan, peer, channel).filter(|_| has_boards);
     // A transfer is valid only on top of its base, so it includes what the requester has covered above that.
-    let skipped =
-        if min_count.is_some() { inputs.state.applied_write_offs.clone() } else { plan.collect_known() };
+    let skipped = if min_count.is_some() {
+        inputs.state.notices().applied_write_offs().clone()
+    } else {
+        plan.collect_known()
+    };
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
     if plan.are_snapshots_shorter(&selection, min_count.is_some()) {
@@ -124,8 +127,8 @@ fn get_min_transfer_count(plan: &Plan<'_>, peer: &Peer, channel: &Channel) -> Op
     let (state, link) = (plan.inputs.state, &channel.link);
     // Most sessions of a gateway are local, but it cannot tell before it has measured one.
     let saves_bytes = link.is_uplink()
-        || (state.is_archive && !peer.is_relaying())
-        || (state.is_gateway() && !(peer.is_relaying() && link.is_known_local()));
+        || (state.role().is_archive() && !peer.is_relaying())
+        || (state.role().is_gateway() && !(peer.is_relaying() && link.is_known_local()));
     let (added, repeated) =
         (plan.target.difference(&plan.base), plan.request.covered.difference(&plan.request.from));
     let count = plan.active?.min_transfer_count?.max(1);

@@ -73,9 +73,10 @@ pub struct EntrySource {
 impl EntrySource {
     /// Selects about `byte_limit` of the entries `dots`.
     pub fn new(state: &State, dots: DotSet, byte_limit: u64, is_peer_archive: bool) -> Self {
-        let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(&state.archived) };
-        let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
-        let retention_checkpoints = state.retention_checkpoints.iter().map(|(_, cut)| &**cut).chain([&dots]);
+        let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(state.archived()) };
+        let sorted = [unarchived.intersection(state.visible()), unarchived].map(|class| (class, true));
+        let retention_checkpoints =
+            state.retention().checkpoints().iter().map(|(_, cut)| &**cut).chain([&dots]);
         Self {
             classes: sorted
                 .into_iter()

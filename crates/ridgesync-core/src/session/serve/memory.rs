@@ -21,7 +21,7 @@ pub fn limit_target(plan: &mut Plan<'_>, selection: &Selection) -> bool {
     let reserved_bytes = plan.inputs.hub.get_catch_up_bytes().get_total();
     let free_bytes = plan.inputs.get_tuning().max_planned_bytes.saturating_sub(reserved_bytes);
     let max_length = MIN_RESPONSE_LENGTH.max(free_bytes / 2);
-    let cut = if plan.target.difference(&plan.base).is_subset(&plan.inputs.state.whole) {
+    let cut = if plan.target.difference(&plan.base).is_subset(plan.inputs.state.whole()) {
         limit_cut(plan, selection, max_length)
     } else {
         limit_to_known_cut(plan, selection, max_length)

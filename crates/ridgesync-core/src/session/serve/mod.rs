@@ -179,7 +179,7 @@ impl Serve {
         if downloads.upload_entry_count.is_none() {
             self.cut_uploads.reset_count(inputs, channel);
         }
-        if self.replies.get(&UPLOAD).is_some_and(|reply| reply.dots.is_subset(&inputs.state.archived)) {
+        if self.replies.get(&UPLOAD).is_some_and(|reply| reply.dots.is_subset(inputs.state.archived())) {
             self.cancel_stream(UPLOAD, channel);
         }
         let start_length = channel.output.len();
@@ -232,7 +232,7 @@ impl Serve {
         let Some((&stream, reply)) = self.replies.iter_mut().next() else { return Ok(false) };
         let is_due = reply.can_encode_ahead()
             && channel.link.is_uplink()
-            && (stream == ACTIVE || inputs.state.is_archive)
+            && (stream == ACTIVE || inputs.state.role().is_archive())
             && channel.permit.request_work(reply.classify_work(
                 stream,
                 inputs,

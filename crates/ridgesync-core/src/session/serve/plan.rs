@@ -4,7 +4,6 @@ use foldhash::HashSet;
 
 use super::backlog::Backlog;
 use super::repairs::RepairShare;
-use crate::board_set::BoardFilter;
 use crate::causality::Walker;
 use crate::items::has_untranslated_operation;
 use crate::session::channel::{Inputs, Peer};
@@ -12,8 +11,9 @@ use crate::session::config::SessionError;
 use crate::session::history::History;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
-use crate::state::{Age, State};
+use crate::state::{ArchiveTime, State};
 use crate::store::StoreError;
+use crate::types::board_set::BoardFilter;
 use crate::{BoardId, BoardSet, Cut, DotSet, Entry, ProtocolPath, Stamp};
 
 /// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
@@ -63,12 +63,15 @@ impl<'a> Plan<'a> {
     pub fn new(inputs: Inputs<'a>, request: &'a CatchUp, peer: &'a Peer) -> Result<Self, SessionError> {
         let state = inputs.state;
         let active = if let Purpose::Active(active) = &request.purpose { Some(&**active) } else { None };
-        let base =
-            if active.is_some() { request.from.set.clone() } else { request.from.union(&state.expired) };
+        let base = if active.is_some() {
+            request.from.set.clone()
+        } else {
+            request.from.union(state.retention().expired())
+        };
         // Only a request on the active boards follows an inventory. Each device creates its own placeholders.
         let inventory = peer.inventory.as_ref().filter(|_| active.is_some());
         let unarchived = inventory.map(|inventory| inventory.stored.difference(&inventory.archived));
-        let peer_whole = unarchived.unwrap_or_default().union(&state.applied_write_offs);
+        let peer_whole = unarchived.unwrap_or_default().union(state.notices().applied_write_offs());
         let mut plan = Self {
             inputs,
             request,
@@ -83,7 +86,7 @@ impl<'a> Plan<'a> {
             repairs: RepairShare::default(),
             owed_repairs: &peer.owed_repairs,
             lost_cut: None,
-            omitted_cut: state.expired.clone(),
+            omitted_cut: state.retention().expired().clone(),
         };
         plan.choose_scope(peer)?;
         Ok(plan)
@@ -95,15 +98,15 @@ impl<'a> Plan<'a> {
         // Aged history is worth an uplink's bytes only to the device that asks for it.
         let is_prefetch = matches!(self.request.purpose, Purpose::Neighborhood { .. });
         if (is_uplink && is_prefetch)
-            || (state.is_archive
-                && state.archived.difference(&self.base).count_dots()
+            || (state.role().is_archive()
+                && state.archived().difference(&self.base).count_dots()
                     > self.inputs.get_tuning().max_aged_span)
         {
             self.omit_aged_history();
         }
         let prefers_snapshots =
-            state.is_archive && !self.scope.is_empty() && !self.omitted_cut.is_subset(&self.base);
-        if self.active.is_some() && state.is_archive && !prefers_snapshots {
+            state.role().is_archive() && !self.scope.is_empty() && !self.omitted_cut.is_subset(&self.base);
+        if self.active.is_some() && state.role().is_archive() && !prefers_snapshots {
             let is_long = self.is_long();
             if is_long {
                 hub.count_path(ProtocolPath::LongCatchUp);
@@ -120,7 +123,7 @@ impl<'a> Plan<'a> {
         }
         let known = self.collect_known();
         let adds_nothing =
-            self.active.is_none() && self.covered.intersection(&state.archived).is_subset(&known);
+            self.active.is_none() && self.covered.intersection(state.archived()).is_subset(&known);
         if !prefers_snapshots && !adds_nothing {
             self.target = self.find_target(&known)?;
             // The history after a gap still serves the tablets and the snapshots that are beyond the gap.
@@ -151,7 +154,7 @@ impl<'a> Plan<'a> {
     /// period. One state transfer has only the changed slots, so it is never longer than they are.
     pub fn are_snapshots_shorter(&self, selection: &Selection, may_transfer: bool) -> bool {
         let state = self.inputs.state;
-        if !state.is_archive
+        if !state.role().is_archive()
             || self.active.is_none_or(|active| active.min_transfer_count.is_none())
             || state.find_aged_cut(self.inputs.now.wall_s).is_subset(&self.base)
         {
@@ -159,7 +162,7 @@ impl<'a> Plan<'a> {
         }
         let entry_bytes: u64 =
             selection.entries.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum();
-        let boards = self.scope.iter().filter_map(|board| state.boards.get(&board));
+        let boards = self.scope.iter().filter_map(|board| state.boards().get(&board));
         let is_one_transfer =
             may_transfer && entry_bytes <= self.inputs.get_tuning().max_transfer_length as u64;
         !is_one_transfer
@@ -172,21 +175,21 @@ impl<'a> Plan<'a> {
         let base = Cut::find_within(self.base.clone());
         let joined = state.join_known_cuts(&base, &self.covered.union(known));
         let walkable = if self.active.is_some() {
-            state.whole.clone()
+            state.whole().clone()
         } else {
-            state.whole.intersection(&state.archived)
+            state.whole().intersection(state.archived())
         };
         // The replica has walked most of these entries already, and they can be a whole camp's.
-        let walked = &state.volatile.walked_cut;
-        let walked = if self.active.is_some() { walked.clone() } else { walked.meet(&state.archived) };
+        let walked = state.log().walked_cut();
+        let walked = if self.active.is_some() { walked.clone() } else { walked.meet(state.archived()) };
         let joined =
             if walked.difference(&joined).is_subset(&walkable) { joined.join(&walked) } else { joined };
         let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
         let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
         let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
-        let candidates = reachable.difference(&base).difference(&state.archived);
+        let candidates = reachable.difference(&base).difference(state.archived());
         if self.active.is_some() && !candidates.is_empty() {
-            let sets = (&candidates, &*state.archived);
+            let sets = (&candidates, &**state.archived());
             required =
                 required.union(&hub.lock_unarchived_index().select_dots(store, sets, &self.request.scope)?);
         }
@@ -195,7 +198,7 @@ impl<'a> Plan<'a> {
 
     /// Whether the response spans so many archived entries that it can take seconds on an uplink.
     pub fn is_long(&self) -> bool {
-        self.inputs.state.archived.difference(&self.base).count_dots()
+        self.inputs.state.archived().difference(&self.base).count_dots()
             >= self.inputs.get_tuning().min_long_span
     }
 
@@ -211,10 +214,10 @@ impl<'a> Plan<'a> {
             .is_some_and(|active| active.write_off_digest == state.compute_exclusion_digest(&self.base))
             && !self.scope.is_empty()
             && state.has_exact_boards(&self.scope)
-            && !state.needs_upgrade()
-            && self.target.is_subset(&state.visible)
-            && (state.is_archive || self.scope.is_subset(&state.active))
-            && state.visible.difference(&self.base).is_subset(&self.covered)
+            && !state.persistence().needs_upgrade()
+            && self.target.is_subset(state.visible())
+            && (state.role().is_archive() || self.scope.is_subset(state.active()))
+            && state.visible().difference(&self.base).is_subset(&self.covered)
     }
 
     /// Whether the boards have applied `selection` as it is, which a state transfer and a dictionary need.
@@ -222,7 +225,7 @@ impl<'a> Plan<'a> {
         let (exclusion, state) = (self.inputs.state.get_exclusion(), self.inputs.state);
         !selection.entries.iter().chain(&selection.unsent).map(Entry::as_ref).any(|entry| {
             exclusion.changes_entry(entry)
-                || (!state.is_archive && has_untranslated_operation(entry, &state.boards))
+                || (!state.role().is_archive() && has_untranslated_operation(entry, state.boards()))
         })
     }
 
@@ -241,12 +244,12 @@ impl<'a> Plan<'a> {
         let is_needed = !added.is_empty() && (self.active.is_some() || !trimmed.is_empty());
         if is_needed && !self.scope.is_empty() {
             let filter = BoardFilter::new(&self.scope);
-            let later = if has_boards { state.visible.difference(&self.base) } else { added.clone() };
+            let later = if has_boards { state.visible().difference(&self.base) } else { added.clone() };
             // The base of a neighborhood request can be days before what the requester lacks. A tablet reads only
             // what it sends, at the cost of steps that end only at known cuts.
             let is_reading_all =
                 self.active.is_some() || added.count_dots() < self.inputs.get_tuning().min_long_span;
-            if is_reading_all || state.is_archive {
+            if is_reading_all || state.role().is_archive() {
                 selection.complete_dots = if is_reading_all { later.clone() } else { trimmed.clone() };
                 selection.history = self.read_history(&selection.complete_dots, &filter)?;
             } else {
@@ -274,10 +277,15 @@ impl<'a> Plan<'a> {
         }
         let (filter, max_count) =
             (BoardFilter::new(&self.scope), self.inputs.get_tuning().max_omitted_board_count);
-        let mut boards =
-            state.coverage.find_gap_boards(&added, &state.whole)?.difference(&self.scope).iter().collect();
+        let mut boards = state
+            .log()
+            .coverage()
+            .find_gap_boards(&added, state.whole())?
+            .difference(&self.scope)
+            .iter()
+            .collect();
         selection.history.collect_other_boards(
-            &added.intersection(&state.archived),
+            &added.intersection(state.archived()),
             &filter,
             &mut boards,
             max_count,
@@ -292,31 +300,33 @@ impl<'a> Plan<'a> {
         let entries = || selection.entries.iter().filter(|entry| cut.contains(entry.dot));
         let delivered = DotSet::from_prefixes(entries().map(|entry| entry.dot));
         let candidates = if delivered.is_empty() { delivered } else { delivered.union(&self.dependencies) };
-        let (heads, stamp) = state.summarize_heads(candidates, cut);
+        let (heads, stamp) = state.remote().summarize_heads(candidates, cut);
         let heads = selection.history.reduce_heads(&heads, &self.base);
         // Trimmed entries have no dependencies to reduce by, but this device's own follow all that it shows.
         // After a failed read the requester keeps its heads, which costs only bytes.
         let unshown = state.remove_shown_heads(&self.dependencies, self.inputs.store);
-        let own_heads = state.dependencies.union(unshown.as_ref().unwrap_or(&self.dependencies));
+        let own_heads =
+            state.visibility().dependencies().union(unshown.as_ref().unwrap_or(&self.dependencies));
         // An entry can be visible without being shown: as the head of an open join, or on a former gateway.
-        let relayed = entries().filter(|entry| !state.volatile.active_filter.is_touched_by(entry.as_ref()));
+        let relayed =
+            entries().filter(|entry| !state.replica_set().active_filter().is_touched_by(entry.as_ref()));
         let own_heads = own_heads.union(&DotSet::from_prefixes(relayed.map(|entry| entry.dot)));
         let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
         // They also follow this device's other boards, so the requester's next commit would wait for those.
         if heads.count_ranges() > self.inputs.get_tuning().max_exact_head_count.max(own_heads.count_ranges())
-            && self.scope.is_subset(&state.active)
-            && state.has_exact_boards(&state.active)
+            && self.scope.is_subset(state.active())
+            && state.has_exact_boards(state.active())
             && own_heads.is_subset(cut)
-            && cut.is_subset(&state.visible.union(&self.base))
+            && cut.is_subset(&state.visible().union(&self.base))
         {
-            return (own_heads, stamp.max(state.counters.clock.latest));
+            return (own_heads, stamp.max(state.counters().latest_stamp()));
         }
         (heads, stamp)
     }
 
     /// The latest time at which an archive had nothing outside `cut`.
-    pub fn find_age(&self, cut: &DotSet) -> Result<Option<Age>, StoreError> {
-        self.inputs.state.find_age(cut, self.inputs.store, self.inputs.now.wall_s)
+    pub fn find_archive_time(&self, cut: &DotSet) -> Result<Option<ArchiveTime>, StoreError> {
+        self.inputs.state.find_archive_time(cut, self.inputs.store, self.inputs.now.wall_s)
     }
 
     /// Narrows the scope of a neighborhood request to the boards on which this device is furthest ahead.
@@ -335,8 +345,8 @@ impl<'a> Plan<'a> {
         self.covered = state.find_servable_dots(&self.scope);
         // Expired entries are no gap on boards that they do not touch.
         if self.request.purpose == Purpose::Gaps
-            && !state.is_archive
-            && state.expired.is_subset(&self.covered.union(&self.request.covered))
+            && !state.role().is_archive()
+            && state.retention().expired().is_subset(&self.covered.union(&self.request.covered))
         {
             (self.base, self.target) = (self.request.from.set.clone(), self.request.from.set.clone());
         }
@@ -346,19 +356,22 @@ impl<'a> Plan<'a> {
     /// The cut below which the requester needs snapshots from this device, or from one that this device meets.
     fn find_lost_cut(&self) -> DotSet {
         let state = self.inputs.state;
-        if self.active.is_none() && !state.is_archive {
-            state.archive_expired.to_dots()
-        } else if state.is_archive && self.active.is_some() && !state.visible.is_subset(&state.whole) {
+        if self.active.is_none() && !state.role().is_archive() {
+            state.retention().archive_expired().to_dots()
+        } else if state.role().is_archive()
+            && self.active.is_some()
+            && !state.visible().is_subset(state.whole())
+        {
             // Damage has left a gap in the log that steps cannot pass.
             state.find_evictable().to_dots()
-        } else if state.is_archive
-            || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
+        } else if state.role().is_archive()
+            || state.settings().relay_budget_bytes == 0 && !self.scope.is_subset(state.active())
         {
             self.omitted_cut.to_dots()
-        } else if self.scope.is_subset(&state.active) {
+        } else if self.scope.is_subset(state.active()) {
             state.find_evictable().to_dots()
         } else {
-            state.relay_floor.to_dots()
+            state.retention().relay_floor().to_dots()
         }
     }
 
@@ -366,15 +379,15 @@ impl<'a> Plan<'a> {
     /// `find_omitted_boards` needs.
     fn read_history(&self, dots: &DotSet, filter: &BoardFilter) -> Result<History, StoreError> {
         let Inputs { state, store, hub, .. } = self.inputs;
-        let is_shared =
-            state.is_archive && hub.get_path_count(ProtocolPath::LongCatchUp) >= MIN_SHARING_CATCH_UP_COUNT;
+        let is_shared = state.role().is_archive()
+            && hub.get_path_count(ProtocolPath::LongCatchUp) >= MIN_SHARING_CATCH_UP_COUNT;
         let mut history =
             if is_shared { hub.lock_history().load(state, store, dots)? } else { History::default() };
         let (mut omitted, max_count) =
             (HashSet::<BoardId>::default(), self.inputs.get_tuning().max_omitted_board_count);
         history.read_missing(store, dots, |dot, board| {
             let is_new = omitted.len() <= max_count && !omitted.contains(&board);
-            filter.contains(board) || (is_new && state.archived.contains(dot) && omitted.insert(board))
+            filter.contains(board) || (is_new && state.archived().contains(dot) && omitted.insert(board))
         })?;
         Ok(history)
     }
@@ -390,8 +403,8 @@ fn list_leading_classes(
     known: &DotSet,
     surplus_counts: &[u64],
 ) -> Vec<(BoardSet, DotSet)> {
-    let mut classes = state.coverage.partition(scope, &state.whole);
-    let missing = state.archived.difference(known);
+    let mut classes = state.log().partition(scope);
+    let missing = state.archived().difference(known);
     classes.retain_mut(|(boards, dots)| {
         *dots = dots.intersection(&missing);
         let new_count = dots.count_dots();

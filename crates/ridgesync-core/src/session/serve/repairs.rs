@@ -72,10 +72,10 @@ impl RepairShare {
 /// An archive's own entries, if a response that reaches `cut` leaves out any of them on `scope`.
 pub fn find_owed_repairs(inputs: &Inputs<'_>, scope: &BoardSet, cut: &DotSet) -> Result<DotSet, StoreError> {
     let Inputs { state, store, hub, .. } = *inputs;
-    let own = if state.is_archive { state.select_own_dots(&state.visible) } else { DotSet::new() };
-    let omitted = own.difference(&state.archived).difference(cut).intersection(&state.whole);
+    let own = if state.role().is_archive() { state.select_own_dots(state.visible()) } else { DotSet::new() };
+    let omitted = own.difference(state.archived()).difference(cut).intersection(state.whole());
     let is_owed = !omitted.is_empty()
-        && !hub.lock_unarchived_index().select_dots(store, (&omitted, &state.archived), scope)?.is_empty();
+        && !hub.lock_unarchived_index().select_dots(store, (&omitted, state.archived()), scope)?.is_empty();
     Ok(if is_owed { own } else { DotSet::new() })
 }
 
@@ -112,15 +112,15 @@ fn list_latest_repairs(
     hub: &Registration,
 ) -> Result<Vec<Dot>, StoreError> {
     let (known, mut repairs) = (hub.lock_repair_claims().known_repairs.clone(), Vec::new());
-    let ranges = state.unforwarded.iter();
+    let ranges = state.custody().unforwarded().iter();
     let dots =
         ranges.flat_map(|range| (range.first..=range.last).map(|sequence| Dot::new(range.writer, sequence)));
-    for dot in dots.rev().take_while(|dot| !state.archived.contains(*dot)) {
+    for dot in dots.rev().take_while(|dot| !state.archived().contains(*dot)) {
         let mut is_known = known.contains(dot);
         if !is_known {
             store.scan_entries(&[dot.into()], &mut |entry| is_known = is_repair(entry))?;
         }
-        if !is_known || !state.whole.contains(dot) {
+        if !is_known || !state.whole().contains(dot) {
             break;
         }
         repairs.push(dot);

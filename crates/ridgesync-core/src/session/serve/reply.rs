@@ -82,8 +82,8 @@ impl Reply {
         let link_ms = match &request {
             Request::CatchUp(request) => {
                 membership = Membership::join_group(inputs, request, peer, channel);
-                let share = (request.scope.len() as f64 / state.active.len().max(1) as f64).min(1.0);
-                entry_count = (state.archived.difference(&request.from).count_dots() as f64 * share) as u64;
+                let share = (request.scope.len() as f64 / state.active().len().max(1) as f64).min(1.0);
+                entry_count = (state.archived().difference(&request.from).count_dots() as f64 * share) as u64;
                 entry_count * ASSUMED_LINK_MS.0 / 1_000
             }
             Request::Snapshots(request) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
@@ -181,7 +181,7 @@ impl Reply {
         // A share can fill a short meeting, so the peer gets no further one until it shows the last. It would
         // also displace a partial frame.
         let shows_share = || inputs.state.select_own_dots(&peer.known_dots).is_subset(&peer.visible);
-        if inputs.state.is_archive
+        if inputs.state.role().is_archive()
             && self.membership.is_some()
             && !std::mem::replace(&mut self.has_early_share, true)
             && peer.partial_frames.is_empty()
@@ -202,7 +202,7 @@ impl Reply {
     pub fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> PendingWork {
         let work = match &self.request {
             _ if inputs.config.is_peer_archive => Work::Continuation,
-            _ if stream == UNARCHIVED && !inputs.state.is_archive => Work::Update,
+            _ if stream == UNARCHIVED && !inputs.state.role().is_archive() => Work::Update,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
             Some(_) if self.is_owed => Work::Continuation,
@@ -219,7 +219,7 @@ impl Reply {
 
     /// Whether it is an unplanned catch-up from a cut with entries that this device does not show.
     pub fn lacks_upload(&self, inputs: &Inputs<'_>) -> bool {
-        matches!(&self.request, Some(Request::CatchUp(request)) if !request.from.is_subset(&inputs.state.visible))
+        matches!(&self.request, Some(Request::CatchUp(request)) if !request.from.is_subset(inputs.state.visible()))
     }
 
     /// Whether it would replace snapshots that a relay carries of this device's stale boards. This device may need those,
@@ -228,7 +228,7 @@ impl Reply {
         let Some(Request::Snapshots(request)) = &self.request else { return false };
         !stream.is_urgent()
             && inputs.state.needs_rebase()
-            && !request.held_boards.intersection(&inputs.state.active).is_empty()
+            && !request.held_boards.intersection(inputs.state.active()).is_empty()
     }
 
     /// Lets the requests that share a transfer with it go on.
@@ -262,8 +262,8 @@ impl Reply {
         match request {
             Request::Snapshots(Snapshots { boards, .. })
             | Request::Names(Some(boards))
-            | Request::Renames(boards) => state.mark_shared(boards),
-            Request::Names(None) => state.mark_shared(&state.directory),
+            | Request::Renames(boards) => state.directory().mark_shared(boards),
+            Request::Names(None) => state.directory().mark_shared(state.directory().boards()),
             _ => {}
         }
         if matches!(request, Request::CatchUp(_) | Request::Snapshots(_)) {
@@ -283,7 +283,7 @@ impl Reply {
                     return Ok(false);
                 };
                 // Entries were evicted during the planning. A newer view follows.
-                if inputs.store.get_removal_count() != state.volatile.removal_count {
+                if inputs.store.get_removal_count() != state.log().removal_count() {
                     self.membership = None;
                     return Ok(false);
                 }
@@ -294,7 +294,7 @@ impl Reply {
                         self.defers_repairs = !peer.owed_repairs.is_empty();
                     }
                     peer.visible = peer.visible.union(&planned.cut);
-                    self.dots = planned.cut.difference(&request.from).difference(&state.archived);
+                    self.dots = planned.cut.difference(&request.from).difference(state.archived());
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
                 }
@@ -308,9 +308,9 @@ impl Reply {
             }
             Request::Entries(request) => {
                 let mut dots = if request.is_exclusion {
-                    state.whole.difference(&request.dots).difference(&state.expired)
+                    state.whole().difference(&request.dots).difference(state.retention().expired())
                 } else {
-                    state.whole.intersection(&request.dots).difference(excluded)
+                    state.whole().intersection(&request.dots).difference(excluded)
                 };
                 if !stream.is_urgent() {
                     let unsent = dots.difference(&channel.sent_dots);
@@ -322,8 +322,10 @@ impl Reply {
                 let is_peer_archive = inputs.config.is_peer_archive;
                 let mut source = EntrySource::new(state, dots.clone(), request.byte_limit, is_peer_archive);
                 if is_peer_archive && channel.link.is_uplink() {
-                    source
-                        .prepend_classes(list_short_chains(&dots.difference(&state.archived), inputs.store)?);
+                    source.prepend_classes(list_short_chains(
+                        &dots.difference(state.archived()),
+                        inputs.store,
+                    )?);
                 }
                 self.source = Some(Box::new(source));
                 // A byte limit can end a response of relay data early.
@@ -335,10 +337,10 @@ impl Reply {
             Request::Names(boards) => {
                 let known = peer.inventory.as_ref().and_then(|inventory| inventory.directory.as_ref());
                 let boards = match (boards, known) {
-                    (Some(boards), _) => state.directory.intersection(boards),
-                    (None, known) => {
-                        known.map_or(state.directory.clone(), |known| state.directory.difference(known))
-                    }
+                    (Some(boards), _) => state.directory().boards().intersection(boards),
+                    (None, known) => known.map_or(state.directory().boards().clone(), |known| {
+                        state.directory().boards().difference(known)
+                    }),
                 };
                 self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }

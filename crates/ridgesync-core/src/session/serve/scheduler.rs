@@ -136,5 +136,5 @@ impl LinkScheduler {
 /// Whether the peer is an archive, or may reach one before this device does.
 fn leads_to_archive(inputs: &Inputs<'_>) -> bool {
     inputs.config.is_peer_archive
-        || !(inputs.state.is_archive || inputs.hub.lock_scheduler().has_archive_link())
+        || !(inputs.state.role().is_archive() || inputs.hub.lock_scheduler().has_archive_link())
 }

@@ -37,14 +37,14 @@ impl Membership {
         channel: &Channel,
     ) -> Option<Self> {
         let Purpose::Active(active) = &request.purpose else { return None };
-        let missing_count = inputs.state.archived.difference(&request.from).count_dots();
+        let missing_count = inputs.state.archived().difference(&request.from).count_dots();
         let is_shareable = missing_count >= active.min_transfer_count?.into()
         && active.allows_dictionary
         && active.resumption.is_none()
         && active.crew_scope.is_empty()
         && request.covered == request.from
         // The others would wait for an upload that is still to come.
-        && request.from.difference(&inputs.state.whole).is_subset(&channel.received_dots.union(&inputs.state.visible))
+        && request.from.difference(inputs.state.whole()).is_subset(&channel.received_dots.union(inputs.state.visible()))
         && channel.encoding == Encoding::Compact
         && channel.link.is_uplink();
         // The requester has every entry whole that it does not know to be archived.
@@ -94,12 +94,13 @@ pub fn encode_transfer(
     if shared.lost_cut.is_some() || !shared.has_boards() {
         return Ok(None);
     }
-    let mut selection = shared.select_entries(&state.archived, &state.applied_write_offs, true)?;
+    let mut selection =
+        shared.select_entries(state.archived(), state.notices().applied_write_offs(), true)?;
     let min_count = shared.active.and_then(|active| active.min_transfer_count).unwrap_or(u32::MAX).max(1);
     // Entries that were evicted during the planning are missing from the selection.
     if selection.entries.len() < min_count as usize
         || !shared.has_applied_unchanged(&selection)
-        || store.get_removal_count() != state.volatile.removal_count
+        || store.get_removal_count() != state.log().removal_count()
     {
         return Ok(None);
     }
@@ -137,7 +138,7 @@ pub fn send_transfer(
         && sets.base.is_subset(from)
         && from.is_subset(&sets.archived)
         && overlap.count_dots() <= MIN_ALLOWED_OVERLAP_COUNT.max(entry_count / MAX_OVERLAP_DIVISOR)
-        && whole.is_subset(&state.whole);
+        && whole.is_subset(state.whole());
     if !is_applicable {
         return Ok(None);
     }

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, VecDeque};
 use super::source::Source;
 use crate::codec::TransferContext;
 use crate::items::BoardMap;
-use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
@@ -14,7 +13,8 @@ use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
-use crate::state::{BoardSource, Defect, Label, Origin, Piece, STORE_FORMAT_VERSION};
+use crate::state::{BoardSource, Defect, Label, Piece, STORE_FORMAT_VERSION, SnapshotCut};
+use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -23,7 +23,7 @@ const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
 
 pub struct SnapshotSource {
     parts: VecDeque<Part>,
-    origins: BTreeMap<u64, Origin>,
+    snapshot_cuts: BTreeMap<u64, SnapshotCut>,
     archived: DotSet,
     /// The current run, with its parts whose heads have not been sent.
     run: Option<(SlotWriter, VecDeque<Part>)>,
@@ -53,47 +53,49 @@ impl SnapshotSource {
         let is_urgent = stream.is_urgent();
         let resume_ids: BTreeMap<BoardId, &String> =
             request.resume_ids.iter().map(|(board, id)| (*board, id)).collect();
-        let own_origin = state.create_origin();
-        let own_origin_id = own_origin.compute_id();
-        let mut origins: BTreeMap<u64, Origin> = state.snapshots.origins.clone().into_iter().collect();
-        origins.insert(own_origin_id, own_origin);
-        let adds_entries =
-            |origin: &Origin| !origin.cut.intersection(&state.archived).is_subset(&request.held_cut);
+        let own_snapshot_cut = state.create_snapshot_cut();
+        let own_origin_id = own_snapshot_cut.compute_id();
+        let mut snapshot_cuts: BTreeMap<u64, SnapshotCut> =
+            state.snapshots().cuts().clone().into_iter().collect();
+        snapshot_cuts.insert(own_origin_id, own_snapshot_cut);
+        let adds_entries = |snapshot_cut: &SnapshotCut| {
+            !snapshot_cut.cut.intersection(state.archived()).is_subset(&request.held_cut)
+        };
         let mut results = BTreeMap::new();
         let mut is_newer = |piece: &Piece| {
             request.held_cut.is_empty()
-                || *results.entry(piece.origin_id).or_insert_with(|| adds_entries(&origins[&piece.origin_id]))
+                || *results.entry(piece.cut_id).or_insert_with(|| adds_entries(&snapshot_cuts[&piece.cut_id]))
         };
-        let stored = state.active.union(&state.snapshots.collect_kept_boards());
-        let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
+        let stored = state.active().union(&state.snapshots().collect_kept_boards());
+        let served = if state.role().is_archive() { stored.union(&request.held_boards) } else { stored };
         // A stale relay can have later snapshots of its own boards. A peer needs those if the shown ones add nothing, or are
         // behind the snapshots of its other boards. A part of a set would keep it from taking a complete, older one,
         // unless it is partitioned.
-        let is_ahead = |cut: &Cut| !cut.intersection(&state.archived).is_subset(&state.visible);
-        let needs_staged = state.has_begun_rebase()
+        let is_ahead = |cut: &Cut| !cut.intersection(state.archived()).is_subset(state.visible());
+        let needs_staged = state.snapshot_needs().has_begun_rebase()
             && (state.is_partitioned()
-                || request.held_boards.is_subset(state.snapshots.get_complete_boards()))
-            && (!adds_entries(&origins[&own_origin_id])
-                || state.snapshots.list_staged_cuts(&peer.active.difference(&state.active)).any(is_ahead));
+                || request.held_boards.is_subset(state.snapshots().get_complete_boards()))
+            && (!adds_entries(&snapshot_cuts[&own_origin_id])
+                || state.snapshots().list_staged_cuts(&peer.active.difference(state.active())).any(is_ahead));
         let serves_active = is_urgent || !state.expects_snapshots();
         let (mut boards, withheld) = (Vec::new(), state.select_unshareable_boards(&request.boards));
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
-            let serves_staged = !state.is_archive
+            let serves_staged = !state.role().is_archive()
                 && (withheld.contains(board) || (is_held && needs_staged))
-                && state.snapshots.get_complete_boards().contains(board);
+                && state.snapshots().get_complete_boards().contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, source) = if (serves_active && state.active.contains(board) && !serves_staged)
-                || (state.is_archive && is_held)
+            let (mut pieces, source) = if (serves_active && state.active().contains(board) && !serves_staged)
+                || (state.role().is_archive() && is_held)
             {
                 let piece = (!withheld.contains(board)).then(|| state.create_piece(board, own_origin_id));
                 (Vec::from_iter(piece), BoardSource::Shown)
             } else {
-                let kept = state.snapshots.list_complete(board);
-                let count_dots = |kept: &&[Piece]| state.snapshots.get_cut(&kept[0]).count_dots();
+                let kept = state.snapshots().list_complete(board);
+                let count_dots = |kept: &&[Piece]| state.snapshots().get_cut(&kept[0]).count_dots();
                 let pieces =
                     kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
-                (pieces.to_vec(), state.snapshots.get_source(board, pieces))
+                (pieces.to_vec(), state.snapshots().get_source(board, pieces))
             };
             let defect = state.find_served_defect(board, source, &pieces);
             if stream == REPLACING_SNAPSHOTS && defect.is_some() {
@@ -110,10 +112,12 @@ impl SnapshotSource {
         // The latest snapshots get the room, or a stale holder's would keep them out of a small relay.
         let mut entry_counts = BTreeMap::new();
         boards.sort_by_cached_key(|(_, pieces, _)| {
-            let id = pieces[0].origin_id;
+            let id = pieces[0].cut_id;
             (
                 Reverse(
-                    *entry_counts.entry(id).or_insert_with(|| state.count_archived_dots(&origins[&id].cut)),
+                    *entry_counts
+                        .entry(id)
+                        .or_insert_with(|| state.budget().count_archived_dots(&snapshot_cuts[&id].cut)),
                 ),
                 id,
             )
@@ -124,17 +128,16 @@ impl SnapshotSource {
             free_bytes.checked_sub(length).inspect(|remaining_bytes| free_bytes = *remaining_bytes).is_some()
         });
         let has_more = boards.len() < board_count;
-        for (id, origin) in &mut origins {
-            let pieces =
-                boards.iter().flat_map(|(_, pieces, _)| pieces).filter(|piece| piece.origin_id == *id);
+        for (id, snapshot_cut) in &mut snapshot_cuts {
+            let pieces = boards.iter().flat_map(|(_, pieces, _)| pieces).filter(|piece| piece.cut_id == *id);
             let heads = DotSet::from_prefixes(pieces.flat_map(|piece| piece.heads.last_dots()));
-            if !origin.has_fewer_dependencies(&heads) {
-                origin.dependencies = DotSet::new();
+            if !snapshot_cut.has_fewer_dependencies(&heads) {
+                snapshot_cut.dependencies = DotSet::new();
             }
         }
         let mut parts = VecDeque::new();
         for (board, pieces, defect) in boards {
-            let mut label = Some(state.collect_label(board));
+            let mut label = Some(state.directory().collect_label(board));
             for (piece, is_large) in pieces.into_iter().flat_map(divide_piece) {
                 parts.push_back(Part { board, label: label.take(), piece, is_large, defect });
             }
@@ -152,22 +155,22 @@ impl SnapshotSource {
                     == (kept.board, &kept.piece.start, &kept.piece.end)
             })
         {
-            origins.insert(kept.piece.origin_id, kept.origin);
+            snapshot_cuts.insert(kept.piece.cut_id, kept.snapshot_cut);
             (part.piece, part.defect) = (kept.piece, part.defect.max(kept.defect));
         }
         Self {
             large_pieces,
             cache_slot: cache_key.map(|key| (key, cached.map(|kept| kept.frame_hash))),
             parts,
-            origins,
-            archived: state.archived.to_dots(),
+            snapshot_cuts,
+            archived: state.archived().to_dots(),
             run: None,
             has_more,
             is_urgent,
         }
     }
 
-    /// Starts a run with the next parts that share an origin and ascend by board.
+    /// Starts a run with the next parts that share a snapshot cut and ascend by board.
     fn start_run(&mut self, channel: &Channel) -> Option<Response> {
         let mut parts = VecDeque::from([self.parts.pop_front()?]);
         let is_measured = channel.link.is_known_local();
@@ -186,12 +189,12 @@ impl SnapshotSource {
                 && !last.is_large
                 && !next.is_large
                 && last.defect == next.defect
-                && last.piece.origin_id == next.piece.origin_id
+                && last.piece.cut_id == next.piece.cut_id
                 && last.board < next.board
         }) {
             parts.push_back(part);
         }
-        let origin = &self.origins[&parts[0].piece.origin_id];
+        let snapshot_cut = &self.snapshot_cuts[&parts[0].piece.cut_id];
         let partial = parts.iter().filter(|part| !part.piece.start.is_empty() || part.piece.end.is_some());
         let context = TransferContext {
             boards: parts.iter().map(|part| part.board).collect(),
@@ -199,11 +202,11 @@ impl SnapshotSource {
         };
         let run = SnapshotRun {
             defect: parts[0].defect,
-            cut: origin.cut.clone().into(),
-            archived: origin.cut.intersection(&self.archived).into(),
-            stamp: origin.stamp,
-            write_offs: origin.write_offs.clone().into(),
-            dependencies: encode_heads(&origin.dependencies, &origin.cut),
+            cut: snapshot_cut.cut.clone().into(),
+            archived: snapshot_cut.cut.intersection(&self.archived).into(),
+            stamp: snapshot_cut.stamp,
+            write_offs: snapshot_cut.write_offs.clone().into(),
+            dependencies: encode_heads(&snapshot_cut.dependencies, &snapshot_cut.cut),
             boards: context.boards.iter().copied().collect::<BoardSet>().into(),
             ranges: partial
                 .map(|part| (part.board, part.piece.start.clone(), part.piece.end.clone()))
@@ -237,7 +240,7 @@ impl Source for SnapshotSource {
                         slots: piece.slots.select_range(&piece.start, piece.end.as_deref()),
                         ..piece.clone()
                     },
-                    origin: self.origins[&piece.origin_id].clone(),
+                    snapshot_cut: self.snapshot_cuts[&piece.cut_id].clone(),
                     defect,
                     store_format: STORE_FORMAT_VERSION,
                 };
@@ -251,7 +254,7 @@ impl Source for SnapshotSource {
             let begun_count =
                 parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
             let describe_part = |part: Part| {
-                (part.label, encode_heads(&part.piece.heads, &self.origins[&part.piece.origin_id].cut))
+                (part.label, encode_heads(&part.piece.heads, &self.snapshot_cuts[&part.piece.cut_id].cut))
             };
             let heads: Vec<_> = parts.drain(..begun_count).map(describe_part).collect();
             let heads = (!heads.is_empty()).then_some(Response::BoardHeads(heads));

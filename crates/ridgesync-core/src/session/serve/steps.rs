@@ -80,7 +80,7 @@ impl StepSource {
             uses_dictionary,
             entry_count: (leading_repairs.len() + selection.entries.len()) as u64,
         };
-        let has_omitted_entries = added.difference(&state.archived) != added;
+        let has_omitted_entries = added.difference(state.archived()) != added;
         let heads = has_omitted_entries.then(|| plan.find_heads(&selection, &plan.target));
         let last_step = Step {
             cut: plan.target.clone().into(),
@@ -88,11 +88,11 @@ impl StepSource {
             archived: if added.is_empty() {
                 plan.target.clone()
             } else {
-                plan.target.intersection(&state.archived)
+                plan.target.intersection(state.archived())
             }
             .into(),
             heads: heads.map(|(heads, stamp)| (encode_heads(&heads, &plan.target), stamp)),
-            age: plan.find_age(&plan.target)?,
+            archive_time: plan.find_archive_time(&plan.target)?,
             is_last: true,
         };
         let segments = divide_into_segments(plan, &mut selection);
@@ -115,7 +115,7 @@ impl StepSource {
             entries: selection.entries,
             segments,
             base: plan.base.clone(),
-            archived: state.archived.to_dots(),
+            archived: state.archived().to_dots(),
             history: selection.history,
             last_step,
             encoding,
@@ -182,7 +182,7 @@ impl Source for StepSource {
                 cut: cut.into(),
                 archived,
                 heads: None,
-                age: None,
+                archive_time: None,
                 is_last: false,
             }));
         }
@@ -219,7 +219,7 @@ fn create_encoder(
 /// segment.
 fn divide_into_segments(plan: &Plan<'_>, selection: &mut Selection) -> Vec<Segment> {
     let (state, target) = (plan.inputs.state, &plan.target);
-    let is_whole = |from: &DotSet, to: &DotSet| to.difference(from).is_subset(&state.whole);
+    let is_whole = |from: &DotSet, to: &DotSet| to.difference(from).is_subset(state.whole());
     let needs_known_cuts = selection.entries.len() > 1 && !is_whole(&plan.base, target);
     let (mut segments, mut previous) = (Vec::new(), plan.base.clone());
     for known in state.list_cuts().filter(|_| needs_known_cuts).map(|cut| &**cut).chain([target]) {

@@ -6,7 +6,6 @@ use std::sync::{Arc, LazyLock};
 
 use super::plan::{Plan, Selection};
 use super::source::Source;
-use crate::board_set::BoardFilter;
 use crate::codec::{PieceSplitter, References, SlotPosition, TransferContext, encode_dot_set};
 use crate::items::{BoardMap, Difference, coalesce_entries, compress_paths};
 use crate::session::channel::{Channel, Inputs};
@@ -17,6 +16,7 @@ use crate::session::hub::EncodedTransfer;
 use crate::session::sets::{Encoding, encode_heads};
 use crate::session::wire::{Frame, Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
+use crate::types::board_set::BoardFilter;
 use crate::{DotSet, Entry, Stamp};
 
 /// An entry that a later one overwrites counts as this many bits in the estimate of a transfer's gain.
@@ -81,7 +81,7 @@ impl TransferSource {
     ) -> Result<Started, StoreError> {
         let Inputs { state, store, .. } = plan.inputs;
         let cut = limit_cut(plan, selection, plan.inputs.get_tuning().max_transfer_length);
-        let archived = cut.intersection(&state.archived);
+        let archived = cut.intersection(state.archived());
         let (difference, entry_count, entry_length) = compute_difference(plan, selection, &archived);
         let difference_length: usize = difference.iter().map(|(_, bytes)| bytes.len()).sum();
         // Dots take the bits that tell the writers apart, and only the last value of a field travels.
@@ -98,7 +98,7 @@ impl TransferSource {
             heads: encode_heads(&heads, &cut),
             stamp,
             follows_dependencies: !heads.is_empty(),
-            age: plan.find_age(&cut)?,
+            archive_time: plan.find_archive_time(&cut)?,
             entry_count: entry_count as u64,
             ..create_header(plan, [&plan.base, &archived, &cut])
         };
@@ -112,15 +112,15 @@ impl TransferSource {
         );
         // An archive's whole entries are mostly repairs of the conflicts that the requester's upload has caused.
         let mut referenced = DotSet::new();
-        if state.is_archive
+        if state.role().is_archive()
             && header.uses_dictionary
             && !entries.is_empty()
             && channel.encoding == Encoding::Compact
         {
-            let uploaded = plan.request.from.intersection(&plan.peer_whole).intersection(&state.whole);
+            let uploaded = plan.request.from.intersection(&plan.peer_whole).intersection(state.whole());
             referenced = uploaded
-                .difference(&state.applied_write_offs)
-                .filter_devices(|device| device != state.device);
+                .difference(state.notices().applied_write_offs())
+                .filter_devices(|device| device != state.device());
         }
         header.referenced_dots = encode_dot_set(&referenced, &DotSet::new());
         Ok(Some(Self::create(
@@ -151,10 +151,10 @@ impl TransferSource {
             ..plan.clone()
         };
         let whole = sets.cut.difference(&sets.archived).difference(&sets.base).difference(&plan.peer_whole);
-        if !plan.has_boards() || !sets.base.is_subset(&sets.cut) || !whole.is_subset(&state.whole) {
+        if !plan.has_boards() || !sets.base.is_subset(&sets.cut) || !whole.is_subset(state.whole()) {
             return Ok(None);
         }
-        let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
+        let selection = plan.select_entries(&sets.archived, state.notices().applied_write_offs(), true)?;
         if !plan.has_applied_unchanged(&selection) {
             return Ok(None);
         }
@@ -186,7 +186,7 @@ impl TransferSource {
     /// The transfer that this device has applied last, if it brings the requester forward.
     pub fn forward(plan: &Plan<'_>, channel: &Channel) -> Result<Started, StoreError> {
         let Inputs { state, store, .. } = plan.inputs;
-        let (Some(kept), Some(active)) = (&state.volatile.applied_transfer, plan.active) else {
+        let (Some(kept), Some(active)) = (&state.transfers().applied(), plan.active) else {
             return Ok(None);
         };
         let (from, coalesced) = (&plan.request.from, kept.archived.difference(&kept.base));
@@ -196,7 +196,7 @@ impl TransferSource {
             && !plan.scope.is_empty()
             && plan.scope.is_subset(&kept.scope)
             && !coalesced.is_subset(from)
-            && shown.union(&whole).is_subset(&state.whole);
+            && shown.union(&whole).is_subset(state.whole());
         if is_applicable {
             let filter = BoardFilter::new(&plan.scope);
             store.scan_dots(&shown, &mut |entry| is_applicable &= !filter.is_touched_by(entry))?;
@@ -207,8 +207,8 @@ impl TransferSource {
         let header = Transfer {
             heads: encode_heads(&kept.summary.heads, &kept.cut),
             // The heads can include this device's own dependencies, whose stamps the first sender did not read.
-            stamp: kept.summary.stamp.max(state.counters.clock.latest),
-            age: kept.age,
+            stamp: kept.summary.stamp.max(state.counters().latest_stamp()),
+            archive_time: kept.archive_time,
             entry_count: kept.entry_count,
             uses_dictionary: false,
             ..create_header(plan, [&kept.base, &kept.archived, &kept.cut])
@@ -221,7 +221,7 @@ impl TransferSource {
             (header, difference),
             (entries, References::None),
             None,
-            kept.cut != *state.visible,
+            kept.cut != **state.visible(),
             channel,
         )))
     }
@@ -316,9 +316,9 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
         heads: Vec::new(),
         stamp: Stamp::default(),
         follows_dependencies: false,
-        age: None,
+        archive_time: None,
         uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary)
-            && plan.request.from.is_subset(&plan.inputs.state.visible),
+            && plan.request.from.is_subset(plan.inputs.state.visible()),
         entry_count: 0,
         referenced_dots: Vec::new(),
         shared: None,
@@ -341,7 +341,7 @@ pub fn limit_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> D
         length > max_length
     });
     // Dependencies have lower stamps, so the entries below any stamp are closed under them.
-    match excess.filter(|_| added.is_subset(&plan.inputs.state.whole)) {
+    match excess.filter(|_| added.is_subset(plan.inputs.state.whole())) {
         Some(entry) => {
             plan.base.union(&selection.history.find_vector_before(&added, (entry.stamp, entry.dot)))
         }
@@ -367,7 +367,7 @@ fn compute_difference(
 pub fn collect_boards(plan: &Plan<'_>, boards: &[crate::BoardId]) -> BoardMap {
     boards
         .iter()
-        .map(|board| (*board, plan.inputs.state.boards.get(board).cloned().unwrap_or_default()))
+        .map(|board| (*board, plan.inputs.state.boards().get(board).cloned().unwrap_or_default()))
         .collect()
 }
 

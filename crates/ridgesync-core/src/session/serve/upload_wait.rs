@@ -3,8 +3,8 @@
 //! A response that follows the upload has its repairs, can be a state transfer, and uses the peer's boards as a
 //! dictionary. That saves about half of its bytes, so it waits for an upload that is estimated to be shorter than itself.
 
-use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs};
+use crate::store::peer_cache::CacheKey;
 
 /// A response counts as this many bytes for each of its entries, up to `MAX_WAIT_BYTES`.
 const WAIT_BYTES_PER_ENTRY: u64 = 64;

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::coding::{Encoding, decode_counts, encode_counts};
 use crate::causality::select_prefix_by_stamp;
 use crate::dot_set::{DeviceCounts, get_bucket};
-use crate::peer_cache::CacheKey;
-use crate::serialization::compute_hash;
 use crate::session::wire::{Base, BaselineSets, Mismatch};
 use crate::state::State;
 use crate::store::StoreReader;
+use crate::store::peer_cache::CacheKey;
+use crate::types::serialization::compute_hash;
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet};
 
 /// The latest baseline can be lost on its way to the dialer, so a device keeps this many for each peer.
@@ -90,7 +90,7 @@ impl Proposer {
         let known = known.unwrap_or_default();
         // Counts save about 4 bytes for each writer that the baseline lacks, and risk a round trip.
         let is_summarized =
-            cut.count_ranges() >= known.count_ranges() + state.volatile.tuning.min_summary_writer_count;
+            cut.count_ranges() >= known.count_ranges() + state.settings().tuning.min_summary_writer_count;
         Self { baseline, cut: if is_summarized { cut } else { known }, mismatch_count: 0 }
     }
 
@@ -150,10 +150,10 @@ pub fn resolve_base(
     let has_hash = |cut: &DotSet| cut.compute_hash().to_le_bytes() == base.hash;
     let by_id = known.select_prefix(&counts);
     // The ids of the writers of releases before 0.4 do not ascend by age.
-    let order_by_stamp = || select_prefix_by_stamp(&known, &counts, &[&state.expired], store);
+    let order_by_stamp = || select_prefix_by_stamp(&known, &counts, &[state.retention().expired()], store);
     let cut = Some(by_id.clone())
         .filter(has_hash)
-        .or_else(|| state.is_archive.then(order_by_stamp).filter(has_hash));
+        .or_else(|| state.role().is_archive().then(order_by_stamp).filter(has_hash));
     Ok(cut.map(|cut| Baseline { cut, scope, directory }).ok_or_else(|| {
         let counts = encode_counts(&by_id.count_by_device(), &counts, encoding);
         // Listing the writers of a few devices is shorter than the hashes.

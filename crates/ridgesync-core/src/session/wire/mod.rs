@@ -11,9 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::link::DeclaredClass;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
-use crate::serialization::serialize;
-use crate::stamp_bounds::BoundsChange;
-use crate::state::Age;
+use crate::items::stamp_bounds::BoundsChange;
+use crate::state::ArchiveTime;
+use crate::types::serialization::serialize;
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
@@ -97,7 +97,7 @@ pub(super) enum Message {
         cut: SetRef<DotSet>,
         added_boards: SetRef<BoardSet>,
     },
-    /// Changes the sender's [bounds](crate::stamp_bounds). They hold for `cut`, or else for all entries that the sender names
+    /// Changes the sender's [bounds](crate::items::stamp_bounds). They hold for `cut`, or else for all entries that the sender names
     /// as archived before its next change.
     StampBounds {
         change: BoundsChange,
@@ -213,7 +213,7 @@ pub(super) struct Inventory {
     pub directory: Option<SetRef<BoardSet>>,
     pub name_count: u32,
     /// `archived` has all that an archive had then.
-    pub age: Option<Age>,
+    pub archive_time: Option<ArchiveTime>,
     /// The number of meetings over which `archived` has arrived.
     pub archive_hop_count: u8,
     /// Whether the receiver should ask again, and whether also for its neighborhood.
@@ -434,7 +434,7 @@ pub(super) struct Step {
     /// The maximal dots of the response's entries and the request's dependencies, and their latest stamp.
     pub heads: Option<(Vec<u8>, Stamp)>,
     /// `cut` has all that an archive had then.
-    pub age: Option<Age>,
+    pub archive_time: Option<ArchiveTime>,
     pub is_last: bool,
 }
 
@@ -456,7 +456,7 @@ pub(super) struct Transfer {
     pub stamp: Stamp,
     /// Whether the heads also follow the request's dependencies.
     pub follows_dependencies: bool,
-    pub age: Option<Age>,
+    pub archive_time: Option<ArchiveTime>,
     pub uses_dictionary: bool,
     pub entry_count: u64,
     /// The requester's entries that the response's whole entries refer to, coded against the empty set.

@@ -11,8 +11,8 @@ fn list_messages() -> Vec<Message> {
         SetRef { id, set: Set::default() }
     }
     let (device, stamp, bytes) = (DeviceId(7), Stamp(9), || vec![0xab]);
-    let (age, position) = (
-        Some(Age { archive: device, run: Default::default(), time_s: 300, entry_count: 2 }),
+    let (archive_time, position) = (
+        Some(ArchiveTime { archive: device, run: Default::default(), time_s: 300, entry_count: 2 }),
         SlotPosition { board: BoardId(5), item: bytes() },
     );
     let code = || SetCode { reference_id: 3, difference: bytes() };
@@ -49,7 +49,7 @@ fn list_messages() -> Vec<Message> {
             upstream: refer(6),
             directory: Some(refer(4)),
             name_count: 5,
-            age,
+            archive_time,
             archive_hop_count: 3,
             has_news: true,
             has_steps: false,
@@ -122,7 +122,7 @@ fn list_messages() -> Vec<Message> {
             heads: bytes(),
             stamp,
             follows_dependencies: true,
-            age,
+            archive_time,
             uses_dictionary: false,
             entry_count: 6,
             referenced_dots: bytes(),
@@ -155,14 +155,20 @@ fn list_messages() -> Vec<Message> {
             cut: refer(1),
             archived: refer(2),
             heads: Some((bytes(), stamp)),
-            age,
+            archive_time,
             is_last: true,
         })),
         respond(Response::Slots(Frame::Bulk(bytes()))),
         respond(Response::Names(bytes())),
         respond(Response::Chunk(Chunk { hash: 1, total_length: 2, offset: 3, bytes: bytes() })),
         Message::Report(Report {
-            report: crate::state::Report { device, contact_s: 4, path: vec![device], age, profile_hash: 5 },
+            report: crate::state::Report {
+                device,
+                contact_s: 4,
+                path: vec![device],
+                archive_time,
+                profile_hash: 5,
+            },
             profile: Some(Profile {
                 name: "a".into(),
                 release: "b".into(),

@@ -1,9 +1,7 @@
 //! Which active boards must be replaced, and why (journal/decisions/board-replacement.md).
 //!
-//! Other modules only mark boards. `replica::replacement` finds a source for each marked board, and `install` shows them.
+//! Other modules only mark boards. `replica::replacement` finds a source for each marked board, and `visibility` shows them.
 
-mod detached;
-mod install;
 mod needs;
 mod provisional;
 mod void_copies;
@@ -11,7 +9,6 @@ mod void_copies;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::install::BoardSource;
 use super::State;
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -32,6 +29,18 @@ impl Defect {
     const ALL: [Self; 3] = [Self::Unverified, Self::ProvisionalIds, Self::VoidEntry];
 }
 
+/// The state of a board on which the log's later slices are replayed. The variant order is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum BoardSource {
+    Staged,
+    Retained,
+    /// The active board itself.
+    Shown,
+    /// The empty board. The log has its whole history.
+    Log,
+}
+
+/// Invariant: a board or snapshot that may differ from the slices of its cut is marked until it is replaced.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Replacements {
     /// The boards with each [`Defect`].
@@ -43,11 +52,33 @@ pub(crate) struct Replacements {
     /// The defects that boards would inherit from the staged and the retained snapshots.
     staged: OrdMap<BoardId, Defect>,
     retained: OrdMap<BoardId, Defect>,
-    detached: detached::DetachedCommits,
+
     void_copies: void_copies::VoidCopies,
     /// See [`State::get_awaited_translations`]. After a restart, the next replacement finds them again.
     #[serde(skip)]
     awaited_translations: DotSet,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum ReplacementEvent {
+    /// Peers no longer serve the history up to this cut.
+    FoundStale(Cut),
+    /// The active ones of these boards must be replaced.
+    DefectFound(Defect, BoardSet),
+    /// The staged snapshots of these boards have a piece with this defect.
+    DefectStaged(Defect, BoardSet),
+}
+
+impl ReplacementEvent {
+    pub(super) fn apply(self, state: &mut State) {
+        match self {
+            Self::FoundStale(cut) => state.replacements.mark_stale(&cut),
+            Self::DefectFound(defect, boards) => state.mark_defective(defect, &boards),
+            Self::DefectStaged(defect, boards) => {
+                boards.iter().for_each(|board| state.replacements.mark_staged(board, defect))
+            }
+        }
+    }
 }
 
 impl Replacements {
@@ -79,13 +110,27 @@ impl Replacements {
         }
     }
 
+    /// Whether any active board may show a written-off entry, or have heads that follow others only through one.
+    pub fn shows_written_off(&self) -> bool {
+        !self.written_off.is_empty()
+    }
+
+    /// Those of `boards` that an entry may touch which this device still shows, although it counts as empty. No snapshot is
+    /// taken of these, and none is shown beside the active boards, which would show a part of that entry.
+    pub fn select_withheld_boards(&self, boards: &BoardSet) -> BoardSet {
+        match self.shows_written_off() {
+            true => boards.clone(),
+            false => boards.intersection(self.get_boards(Defect::VoidEntry)),
+        }
+    }
+
     /// Like [`State::mark_defective`], for a state whose active boards are not loaded yet.
     pub fn mark_boards(&mut self, defect: Defect, boards: &BoardSet) {
         self.boards[defect as usize] = self.get_boards(defect).union(boards);
     }
 
     /// Records that peers no longer serve the history up to `cut`.
-    pub fn mark_stale(&mut self, cut: &Cut) {
+    pub(super) fn mark_stale(&mut self, cut: &Cut) {
         self.min_cut = self.min_cut.join(cut);
     }
 
@@ -108,8 +153,13 @@ impl Replacements {
         };
     }
 
-    pub(super) fn get_min_cut_mut(&mut self) -> &mut Cut {
-        &mut self.min_cut
+    /// Keeps the minimum cut within the lowered visible `cut`.
+    pub(super) fn limit_min_cut(&mut self, cut: &Cut) {
+        self.min_cut = self.min_cut.meet(cut);
+    }
+
+    pub(super) fn visit_sets(&mut self, visit: &mut impl FnMut(&mut DotSet)) {
+        self.min_cut.replace_by_equal(visit);
     }
 
     /// Removes the marks of the `removed` ones of the `active` boards, which are replaced or left.
@@ -129,47 +179,61 @@ impl Replacements {
 
 impl State {
     /// Records that the active ones of `boards` have `defect`.
-    pub fn mark_defective(&mut self, defect: Defect, boards: &BoardSet) {
-        self.replacements.mark_boards(defect, &boards.intersection(&self.active));
+    pub(super) fn mark_defective(&mut self, defect: Defect, boards: &BoardSet) {
+        self.replacements.mark_boards(defect, &boards.intersection(self.active()));
     }
 
     /// Records that the active boards may show the content of the written-off `dots`.
-    pub fn mark_written_off(&mut self, dots: &DotSet) {
-        if !self.active.is_empty() {
+    pub(super) fn mark_written_off(&mut self, dots: &DotSet) {
+        if !self.active().is_empty() {
             self.replacements.written_off = self.replacements.written_off.union(dots);
         }
     }
 
-    /// Whether any active board may show a written-off entry, or have heads that follow others only through one.
-    pub fn shows_written_off(&self) -> bool {
-        !self.replacements.written_off.is_empty()
+    /// Replaces the marks of the `installed` boards by those of their `sources`.
+    pub(super) fn inherit_defects(&mut self, sources: &[(BoardId, BoardSource)], installed: &BoardSet) {
+        let earlier = self.replacements.clone();
+        self.replacements.unmark_boards(installed, self.replica_set.active());
+        for defect in Defect::ALL {
+            let marked =
+                sources.iter().filter(|(board, source)| earlier.get_defect(*board, *source) == Some(defect));
+            self.replacements.mark_boards(defect, &marked.map(|(board, _)| *board).collect());
+        }
+    }
+
+    /// Those of `boards` that the log alone gives at `cut`.
+    pub fn find_rebuildable_boards(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        // `replica::births` rebuilds these, after it has translated the log.
+        let boards = boards.difference(self.replacements.get_boards(Defect::ProvisionalIds));
+        let omitted = cut.difference(self.whole());
+        if omitted.is_empty() {
+            return boards;
+        }
+        boards.difference(&self.log.coverage().find_uncovered_boards(&boards, &omitted))
     }
 
     /// Whether all active boards must be replaced, by snapshots unless the log has their history.
     pub fn needs_rebase(&self) -> bool {
-        (self.shows_written_off() && !self.is_archive) || !self.replacements.min_cut.is_subset(&self.visible)
+        (self.replacements.shows_written_off() && !self.role.is_archive())
+            || !self.replacements.min_cut.is_subset(self.visible())
+    }
+
+    /// Whether this is a gateway whose boards wait for snapshots.
+    pub fn is_stale_gateway(&self) -> bool {
+        self.role.is_gateway() && !self.active().is_empty() && self.needs_rebase()
     }
 
     /// Whether the active ones of `boards` are known to show exactly the slices of the visible cut.
     pub fn has_exact_boards(&self, boards: &BoardSet) -> bool {
-        !self.shows_written_off()
-            && self.get_detached_dots().is_empty()
-            && (self.is_archive || !self.predates_format_5())
+        !self.replacements.shows_written_off()
+            && self.visibility.detached_dots().is_empty()
+            && (self.role.is_archive() || !self.persistence.predates_format_5())
             && self.collect_defective_boards().intersection(boards).is_empty()
-    }
-
-    /// Those of `boards` that an entry may touch which this device still shows, although it counts as empty. No snapshot is
-    /// taken of these, and none is shown beside the active boards, which would show a part of that entry.
-    pub fn select_withheld_boards(&self, boards: &BoardSet) -> BoardSet {
-        match self.shows_written_off() {
-            true => boards.clone(),
-            false => boards.intersection(self.replacements.get_boards(Defect::VoidEntry)),
-        }
     }
 
     /// The disjoint sets of active boards that must each be replaced in one step.
     pub fn list_replacement_groups(&self) -> Vec<BoardSet> {
-        let withheld = self.select_withheld_boards(&self.active);
+        let withheld = self.replacements.select_withheld_boards(self.active());
         let provisional = self.replacements.get_boards(Defect::ProvisionalIds).clone();
         let mut groups = match withheld.intersection(&provisional).is_empty() {
             true => vec![withheld, provisional],
@@ -181,15 +245,15 @@ impl State {
 
     /// Whether a peer's state transfers and dictionaries fit the active boards.
     pub fn accepts_differences(&self) -> bool {
-        self.list_replacement_groups().is_empty() && self.get_detached_dots().is_empty()
+        self.list_replacement_groups().is_empty() && self.visibility.detached_dots().is_empty()
     }
 
     /// The active boards that have any [`Defect`].
     pub fn collect_defective_boards(&self) -> BoardSet {
-        BoardSet::union_all(self.replacements.boards.iter().cloned()).intersection(&self.active)
+        BoardSet::union_all(self.replacements.boards.iter().cloned()).intersection(self.active())
     }
 
-    pub fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {
+    pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {
         self.snapshots.drop_boards(staged, retained);
         staged.iter().for_each(|board| self.replacements.unmark_staged(board));
         retained.iter().for_each(|board| self.replacements.mark_retained(board, None));

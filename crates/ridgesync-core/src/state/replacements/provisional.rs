@@ -9,7 +9,7 @@ use crate::{BoardId, BoardSet, Dot, DotRange, DotSet};
 impl State {
     /// The boards of an earlier release's store that translation may change.
     pub fn find_untranslated_boards(&self) -> BoardSet {
-        let boards = self.boards.iter().filter(|(board, slots)| slots.may_need_translation(**board));
+        let boards = self.boards().iter().filter(|(board, slots)| slots.may_need_translation(**board));
         boards.map(|(board, _)| *board).collect()
     }
 
@@ -21,8 +21,8 @@ impl State {
         source: BoardSource,
         pieces: &[Piece],
     ) -> Option<Defect> {
-        let is_unverified = self.predates_format_5() && !self.is_archive;
-        let is_provisional = self.needs_upgrade() && may_need_translation(board, pieces);
+        let is_unverified = self.persistence.predates_format_5() && !self.role.is_archive();
+        let is_provisional = self.persistence.needs_upgrade() && may_need_translation(board, pieces);
         (self.replacements.get_defect(board, source))
             .max(is_unverified.then_some(Defect::Unverified))
             .max(is_provisional.then_some(Defect::ProvisionalIds))
@@ -55,7 +55,7 @@ impl State {
             return Default::default();
         };
         let later = DotRange { writer: dot.writer, first: dot.sequence, last: Dot::MAX_SEQUENCE };
-        (boards.intersection(provisional), self.archived.difference(&DotSet::from_iter([later])))
+        (boards.intersection(provisional), self.archived().difference(&DotSet::from_iter([later])))
     }
 }
 

@@ -8,9 +8,9 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::Defect;
+use super::{Defect, Replacements};
 use crate::duplicates::{CopyIndex, Exclusion};
-use crate::state::{Origin, Piece, State};
+use crate::state::{Piece, SnapshotCut, State};
 use crate::{BoardId, BoardSet, Dot, DotSet};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,12 +25,18 @@ pub(super) struct VoidCopies {
     index: Arc<OnceLock<CopyIndex>>,
 }
 
+impl Replacements {
+    pub fn excluded_dots(&self) -> &DotSet {
+        &self.void_copies.excluded
+    }
+}
+
 impl State {
     pub fn get_copy_index(&self) -> &CopyIndex {
         self.replacements.void_copies.index.get_or_init(|| {
             let (write_offs, reissued_dots) =
-                (self.collect_write_offs(), LazyCell::new(|| self.compute_reissued_dots()));
-            CopyIndex::new(Vec::from_iter(self.notices.keys()).into_iter(), |mut dot| {
+                (self.notices.collect_write_offs(), LazyCell::new(|| self.notices.compute_reissued_dots()));
+            CopyIndex::new(Vec::from_iter(self.notices.all().keys()).into_iter(), |mut dot| {
                 // A reissue can be written off in turn.
                 while write_offs.contains(dot) {
                     dot = reissued_dots.get_dot(dot);
@@ -38,10 +44,6 @@ impl State {
                 dot
             })
         })
-    }
-
-    pub fn get_excluded_dots(&self) -> &DotSet {
-        &self.replacements.void_copies.excluded
     }
 
     /// What the active boards exclude once they have been replaced.
@@ -55,8 +57,9 @@ impl State {
 
     /// The copy that counts in place of `dot`, which is `dot` unless the active boards exclude that.
     pub fn find_counted_copy(&self, dot: Dot) -> Dot {
-        let is_counted =
-            |dot: &Dot| self.visible.contains(*dot) && !self.replacements.void_copies.excluded.contains(*dot);
+        let is_counted = |dot: &Dot| {
+            self.visible().contains(*dot) && !self.replacements.void_copies.excluded.contains(*dot)
+        };
         let lower = self
             .replacements
             .void_copies
@@ -69,7 +72,7 @@ impl State {
     /// The copies that the active boards exclude once `added` has entered the visible cut by a step.
     pub(in crate::state) fn find_excluded_after(&self, added: &DotSet) -> DotSet {
         let (index, void_dots) = (self.get_copy_index(), self.find_void_dots_with(added));
-        let entering = index.select_in_cut(&void_dots, &added.difference(self.get_detached_dots()));
+        let entering = index.select_in_cut(&void_dots, &added.difference(self.visibility.detached_dots()));
         index.remove_early_redirections(self.replacements.void_copies.excluded.union(&entering))
     }
 
@@ -79,8 +82,8 @@ impl State {
         self.replacements.void_copies.excluded = excluded;
         // A device that replays the log also filters an earlier move that carried another write with an equal stamp. It then
         // needs a repair, so the devices that write those must filter that move too.
-        if !added.is_empty() && self.keeps_whole_log() && self.visible.is_subset(&self.whole) {
-            let boards = self.boards.iter().filter(|(board, slots)| {
+        if !added.is_empty() && self.keeps_whole_log() && self.visible().is_subset(self.whole()) {
+            let boards = self.boards().iter().filter(|(board, slots)| {
                 self.get_copy_index().has_written_slot(&added, (**board, slots), |slot, stamp| {
                     slot.parse().has_version_from(stamp)
                 })
@@ -91,7 +94,7 @@ impl State {
 
     /// Excludes exactly the void copies. Each affected board must be replaced in the same step.
     pub(in crate::state) fn exclude_void_copies(&mut self) {
-        self.replacements.void_copies.excluded = self.find_void_dots(&self.visible);
+        self.replacements.void_copies.excluded = self.find_void_dots(self.visible());
     }
 
     /// Accounts for a change of the notices or the write-offs.
@@ -106,7 +109,7 @@ impl State {
         if self.get_copy_index().is_empty() {
             return;
         }
-        let void_dots = self.find_void_dots(&self.visible);
+        let void_dots = self.find_void_dots(self.visible());
         let changed = subtract_symmetrically(&void_dots, &self.replacements.void_copies.excluded);
         let affected = self.select_affected_boards(&changed);
         if affected.is_empty() {
@@ -124,7 +127,7 @@ impl State {
     pub fn find_boards_with_void_copies(&self, cut: &DotSet) -> BoardSet {
         let void_dots = self
             .get_copy_index()
-            .select_in_cut(&self.find_void_dots(cut), &self.visible.union(self.get_detached_dots()));
+            .select_in_cut(&self.find_void_dots(cut), &self.visible().union(self.visibility.detached_dots()));
         self.select_affected_boards(&subtract_symmetrically(
             &void_dots,
             &self.replacements.void_copies.excluded,
@@ -132,48 +135,53 @@ impl State {
     }
 
     /// Whether `piece` of `board` can fit any cut that this device may reach.
-    pub fn accepts_piece(&self, origin: &Origin, board: BoardId, piece: &Piece) -> bool {
-        self.has_exclusion(origin, (board, piece), &self.find_void_dots_with(&origin.cut), &origin.cut)
+    pub fn accepts_piece(&self, snapshot_cut: &SnapshotCut, board: BoardId, piece: &Piece) -> bool {
+        self.has_exclusion(
+            snapshot_cut,
+            (board, piece),
+            &self.find_void_dots_with(&snapshot_cut.cut),
+            &snapshot_cut.cut,
+        )
     }
 
     /// Whether the staged or retained `piece` of `board` can be shown at `cut`.
     pub(in crate::state) fn fits_void_copies(&self, board: BoardId, piece: &Piece, cut: &DotSet) -> bool {
         self.get_copy_index().is_empty() || {
-            let origin = &self.snapshots.origins[&piece.origin_id];
-            let has_exclusion = |dots: &DotSet| self.has_exclusion(origin, (board, piece), dots, cut);
+            let snapshot_cut = &self.snapshots.cuts()[&piece.cut_id];
+            let has_exclusion = |dots: &DotSet| self.has_exclusion(snapshot_cut, (board, piece), dots, cut);
             has_exclusion(&self.find_void_dots(cut))
-                && (self.active.contains(board) || has_exclusion(&self.replacements.void_copies.excluded))
+                && (self.active().contains(board) || has_exclusion(&self.replacements.void_copies.excluded))
         }
     }
 
     /// The copies that must be visible before `piece` of `board` fits, since it excludes others in their favor.
     pub(in crate::state) fn list_required_copies(&self, board: BoardId, piece: &Piece) -> Vec<Dot> {
-        let (index, origin) = (self.get_copy_index(), &self.snapshots.origins[&piece.origin_id]);
-        let awaited = self.select_excluded(origin).difference(&self.replacements.void_copies.void_dots);
+        let (index, snapshot_cut) = (self.get_copy_index(), &self.snapshots.cuts()[&piece.cut_id]);
+        let awaited = self.select_excluded(snapshot_cut).difference(&self.replacements.void_copies.void_dots);
         let relevant =
             awaited.iter().filter(|&dot| index.affects_board(&DotSet::from_iter([dot]), board, &piece.slots));
         relevant
-            .filter_map(|dot| index.list_lower_copies(dot).find(|lower| origin.cut.contains(*lower)))
+            .filter_map(|dot| index.list_lower_copies(dot).find(|lower| snapshot_cut.cut.contains(*lower)))
             .collect()
     }
 
     /// Whether `piece` of `board` would be the same if, of the members of `cut`, it excluded exactly `dots`.
     fn has_exclusion(
         &self,
-        origin: &Origin,
+        snapshot_cut: &SnapshotCut,
         (board, piece): (BoardId, &Piece),
         dots: &DotSet,
         cut: &DotSet,
     ) -> bool {
-        let differing = subtract_symmetrically(&self.select_excluded(origin), dots);
+        let differing = subtract_symmetrically(&self.select_excluded(snapshot_cut), dots);
         let index = self.get_copy_index();
-        let differing = index.select_in_cut(&index.select_in_cut(&differing, &origin.cut), cut);
+        let differing = index.select_in_cut(&index.select_in_cut(&differing, &snapshot_cut.cut), cut);
         !index.affects_board(&differing, board, &piece.slots)
     }
 
-    /// The void copies that the snapshots with `origin` exclude.
-    pub(in crate::state) fn select_excluded(&self, origin: &Origin) -> DotSet {
-        origin.write_offs.difference(&self.applied_write_offs)
+    /// The void copies that the snapshots with `snapshot_cut` exclude.
+    pub(in crate::state) fn select_excluded(&self, snapshot_cut: &SnapshotCut) -> DotSet {
+        snapshot_cut.write_offs.difference(self.notices.applied_write_offs())
     }
 
     fn find_void_dots(&self, cut: &DotSet) -> DotSet {
@@ -182,11 +190,11 @@ impl State {
 
     /// The void copies of the union of the visible cut and `dots`.
     fn find_void_dots_with(&self, dots: &DotSet) -> DotSet {
-        self.get_copy_index().find_void_dots(|dot| self.visible.contains(dot) || dots.contains(dot))
+        self.get_copy_index().find_void_dots(|dot| self.visible().contains(dot) || dots.contains(dot))
     }
 
     fn select_affected_boards(&self, dots: &DotSet) -> BoardSet {
-        let boards = self.boards.iter().take_while(|_| !dots.is_empty());
+        let boards = self.boards().iter().take_while(|_| !dots.is_empty());
         let affected =
             boards.filter(|(board, slots)| self.get_copy_index().affects_board(dots, **board, slots));
         affected.map(|(board, _)| *board).collect()

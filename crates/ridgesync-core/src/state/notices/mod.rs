@@ -1,0 +1,92 @@
+//! The notices that have reached a device, and the write-offs among them that it has applied.
+
+mod notice;
+mod write_offs;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+pub use self::notice::{Notice, SignedNotice};
+pub(crate) use self::write_offs::{MAX_REISSUE_HEAD_COUNT, collect_write_offs, create_placeholder};
+use super::invariants::check_subset;
+use super::{CustodyEvent, State, StateImage};
+use crate::{DeviceId, DotSet};
+
+/// Invariant: no notice is withdrawn, and a written-off dot stays empty.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Notices {
+    all: OrdMap<Notice, SignedNotice>,
+    /// The written-off dots that the log and the stored snapshots count as empty.
+    applied_write_offs: DotSet,
+    /// Those that a tablet applied under release 0.3, whose snapshots came from an archive that may have had the entries.
+    unverified_write_offs: DotSet,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum NoticeEvent {
+    Learned(SignedNotice),
+    /// Notices of repeated requests.
+    DuplicatesLearned(Vec<Notice>),
+    /// These written-off entries of an archive's log have no effect, so nothing else changes.
+    EmptyEntriesWrittenOff(DotSet),
+    /// The log has placeholders for `dots`. It held `reissued` of them whole, and now holds their reissues.
+    WriteOffsApplied {
+        dots: DotSet,
+        reissued: DotSet,
+    },
+    /// An archive has reissued these unverified write-offs, so the boards may show their content.
+    UnverifiedReissued(DotSet),
+}
+
+impl NoticeEvent {
+    pub(super) fn apply(self, state: &mut State) {
+        let notices = &mut state.notices;
+        match self {
+            Self::Learned(signed) => {
+                notices.all.insert(signed.notice.clone(), signed.clone());
+                if let Notice::Revocation { device } = signed.notice {
+                    CustodyEvent::CopyHolderRemoved(device).apply(state);
+                }
+            }
+            Self::DuplicatesLearned(added) => {
+                let signed = added.into_iter().map(|notice| SignedNotice { notice, signature: Vec::new() });
+                notices.all.extend(signed.map(|signed| (signed.notice.clone(), signed)));
+                state.reindex_copies();
+            }
+            Self::EmptyEntriesWrittenOff(dots) => {
+                notices.applied_write_offs = notices.applied_write_offs.union(&dots)
+            }
+            Self::WriteOffsApplied { dots, reissued } => state.apply_write_offs(&dots, &reissued),
+            Self::UnverifiedReissued(dots) => {
+                notices.unverified_write_offs = notices.unverified_write_offs.difference(&dots);
+                state.mark_written_off(&dots);
+            }
+        }
+    }
+}
+
+impl Notices {
+    getters! { all: &OrdMap<Notice, SignedNotice>, applied_write_offs: &DotSet, unverified_write_offs: &DotSet, }
+
+    pub fn is_revoked(&self, device: DeviceId) -> bool {
+        self.all.contains_key(&Notice::Revocation { device })
+    }
+
+    pub(super) fn from_image(image: &StateImage) -> Self {
+        Self {
+            all: image.notices.clone(),
+            applied_write_offs: image.applied_write_offs.clone(),
+            unverified_write_offs: image.unverified_write_offs.clone(),
+        }
+    }
+
+    pub(super) fn check_invariants(&self, previous: &Self) -> Result<(), String> {
+        let (earlier, applied) = (&previous.applied_write_offs, &self.applied_write_offs);
+        check_subset("the previous write-offs", earlier, "applied_write_offs", applied)
+    }
+
+    /// Records that release 0.3 has applied the write-offs, whose entries within `visible` its snapshots can show.
+    pub(super) fn mark_write_offs_unverified(&mut self, visible: &DotSet) {
+        self.unverified_write_offs = self.applied_write_offs.intersection(visible);
+    }
+}

@@ -1,0 +1,96 @@
+//! Whether a tablet keeps or leaves each closed board of its replica set. No clock takes part in that.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::items::BoardState;
+use crate::state::State;
+use crate::{BoardId, BoardSet, Stamp};
+
+/// What a board's join says about a closing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum KeepRule {
+    /// The board is kept if it is closed when it is first shown.
+    #[default]
+    IfFirstShownClosed,
+    /// The tablet listed the closing with this stamp at the join. The board is kept until it shows a later reopening.
+    UntilReopened(Stamp),
+    Always,
+    Never,
+}
+
+/// What a closing means for one joining or active board.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Closing {
+    pub rule: KeepRule,
+    /// Whether the tablet leaves the board once archives have its entries.
+    pub is_leaving: bool,
+    /// Whether the board is closed and differs from what the closer showed. It saves hashing the other closed boards.
+    pub has_edits_after_close: bool,
+}
+
+/// The [`Closing`] of each board that has another than the default.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Closings(OrdMap<BoardId, Closing>);
+
+impl Closing {
+    /// The value once the board shows `slots`. `was_open` is whether it has been shown open until now.
+    pub fn follow_board(self, slots: &BoardState, was_open: bool) -> Self {
+        let is_reopened_after = |closed_stamp| {
+            slots.list_updates().any(|(stamp, update)| update.closed == Some(false) && stamp > closed_stamp)
+        };
+        let rule = match self.rule {
+            KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => KeepRule::default(),
+            rule => rule,
+        };
+        let is_closed = slots.is_closed();
+        let is_leaving = match rule {
+            KeepRule::IfFirstShownClosed => is_closed && (was_open || self.is_leaving),
+            KeepRule::UntilReopened(_) | KeepRule::Always => false,
+            KeepRule::Never => is_closed,
+        };
+        Self {
+            rule,
+            is_leaving,
+            has_edits_after_close: is_closed && !slots.list_edits_after_close().is_empty(),
+        }
+    }
+}
+
+impl Closings {
+    pub fn get_closing(&self, board: BoardId) -> Closing {
+        self.0.get(&board).copied().unwrap_or_default()
+    }
+
+    pub fn set_closing(&mut self, board: BoardId, closing: Closing) {
+        match closing == Closing::default() {
+            true => self.0.remove(&board),
+            false => self.0.insert(board, closing),
+        };
+    }
+
+    pub fn list_leaving_boards(&self) -> impl Iterator<Item = BoardId> {
+        self.0.iter().filter(|(_, closing)| closing.is_leaving).map(|(board, _)| *board)
+    }
+
+    pub(in crate::state) fn get_all(&self) -> &OrdMap<BoardId, Closing> {
+        &self.0
+    }
+}
+
+impl State {
+    /// Gives the boards `join` the rule of a join without `keep_closed`.
+    pub(super) fn set_default_keep_rules(&mut self, join: &BoardSet) {
+        for board in join.iter() {
+            let closing = self.replica_set.closings.get_closing(board);
+            let rule = match (closing.rule, self.find_closed_value(board)) {
+                (KeepRule::Always, _) => KeepRule::Always,
+                (_, Some((stamp, true))) | (KeepRule::UntilReopened(stamp), _) => {
+                    KeepRule::UntilReopened(stamp)
+                }
+                _ => KeepRule::default(),
+            };
+            self.replica_set.closings.set_closing(board, Closing { rule, is_leaving: false, ..closing });
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! The values that sessions keep in [`Table::Baselines`] for later sessions. Losing them costs bytes, and
+//! what an archive knows of the fleet until the next reports.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::DeviceId;
+use crate::store::{StoreReader, Table};
+use crate::types::serialization::serialize;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) enum CacheKey {
+    Baselines(DeviceId),
+    /// One for each peer, and on a tablet also the latest from any peer.
+    PartialFrame(Option<DeviceId>),
+    /// The round trip of the last session with the peer, if that was measured as an uplink, and the wall time of that.
+    UplinkRoundTrip(DeviceId),
+    /// The boards in the device's latest profile.
+    ReportedBoards(DeviceId),
+    /// On an archive, the latest arrivals of a device's entries.
+    ArrivalTail(DeviceId),
+    /// Present once the entries that preceded the record of arrivals are in it.
+    HasArrivals,
+    /// A device's earlier arrivals, by the block's index.
+    ArrivalBlock(DeviceId, u32),
+    /// Present from an upload ahead of a request until a catch-up from an archive has ended.
+    UnconfirmedUpload,
+    /// The hash of the neighbors' boards that the peer was last told, and the wall time of that.
+    SentNeighbors(DeviceId),
+    /// The large piece of a snapshot that the peer has probably received in part.
+    LargePiece(DeviceId),
+    /// Present if join requests took much of the last meeting with the peer, which was cut. It is the device of the last one.
+    JoinRequestCursor(DeviceId),
+    /// The devices whose names this one may ask for.
+    UnnamedDevices,
+    /// Written by release 0.5.0: for each board whose name came from a peer's directory, the stamp of that rename.
+    NameStamps,
+    /// Written by release 0.5.0: the boards whose name it took for the first, unless it had a stamp.
+    StampedBoards,
+    /// The number of consecutive meetings with the peer that ended while a response waited for its upload.
+    CutUploadCount(DeviceId),
+    /// A part of a frame of carried entries that the peer has sent beside a more urgent one.
+    CarriedPartialFrame(DeviceId),
+    /// On an archive, the latest runs that have written to this store.
+    Runs,
+}
+
+impl CacheKey {
+    /// The keys that only sessions with `peer` use.
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 8] {
+        [
+            Self::Baselines(peer),
+            Self::PartialFrame(Some(peer)),
+            Self::UplinkRoundTrip(peer),
+            Self::SentNeighbors(peer),
+            Self::LargePiece(peer),
+            Self::JoinRequestCursor(peer),
+            Self::CutUploadCount(peer),
+            Self::CarriedPartialFrame(peer),
+        ]
+    }
+
+    /// These bytes are part of the store format.
+    pub fn to_bytes(self) -> Vec<u8> {
+        serialize(&self)
+    }
+
+    /// The stored value, unless it is unreadable.
+    pub fn load_value<T: DeserializeOwned>(self, store: &dyn StoreReader) -> Option<T> {
+        postcard::from_bytes(&store.get_value(Table::Baselines, &self.to_bytes()).ok()??).ok()
+    }
+}
