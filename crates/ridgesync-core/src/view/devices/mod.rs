@@ -5,7 +5,7 @@ mod task_locations;
 use serde::{Deserialize, Serialize};
 
 use self::task_locations::{find_carrying_entries, locate_tasks};
-use crate::state::arrivals::{Runs, find_arrival, load_row};
+use crate::state::arrivals::{Arrival, Runs, find_arrival, load_row};
 use crate::state::{ArchiveTime, Profile, Report};
 use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
@@ -116,8 +116,9 @@ impl View {
 
     /// The holders of `transaction` on an archive, or `None` if it does not show that transaction.
     ///
-    /// A holder is known to show it if it is the author, or if its boards have everything that this archive had after
-    /// the transaction's arrival. Where a task has moved since, they must also have what brought it and its values there.
+    /// A holder is known to show it if its boards have everything that this archive had after the transaction's arrival.
+    /// The author is no exception, since it may have been restored from a backup. Where a task has moved since, they must
+    /// also have what brought it and its values there.
     pub fn list_holders(
         &self,
         store: &dyn StoreReader,
@@ -154,9 +155,9 @@ impl View {
         let touched: BoardSet = written_boards.chain(tasks.iter().map(|task| task.board)).collect();
         // What a holder of each board needs besides the transaction. `None` confirms nobody.
         let unrepaired = tasks.iter().filter(|task| task.has_moved && task.awaits_repair);
-        let mut required_arrivals = Vec::from_iter(unrepaired.map(|task| (task.board, None, None)));
+        let mut required_arrivals = Vec::from_iter(unrepaired.map(|task| (task.board, None)));
         for (board, dot) in find_carrying_entries(state, store, transaction, &tasks)? {
-            required_arrivals.push((board, Some(dot.writer.device()), find_arrival(store, dot)?));
+            required_arrivals.push((board, find_arrival(store, dot)?));
         }
         let (arrival, mut holders) = (find_arrival(store, transaction)?, Holders::default());
         let runs = Runs::load(store, state.settings().run)?;
@@ -176,15 +177,11 @@ impl View {
                 .report
                 .archive_time
                 .filter(|archive_time| archive_time.archive == state.device() && stored.has_profile());
-            let has_entry = |author, arrival: Option<crate::state::arrivals::Arrival>| {
-                author == Some(device)
-                    || arrival.zip(archive_time).is_some_and(|(arrival, archive_time)| {
-                        arrival.entry_count <= runs.count_common_entries(archive_time)
-                    })
-            };
-            let mut required = required_arrivals.iter().filter(|(board, ..)| boards.contains(*board));
-            let is_shown = has_entry(Some(transaction.writer.device()), arrival)
-                && required.all(|&(_, author, arrival)| has_entry(author, arrival));
+            let entry_count = archive_time.map_or(0, |time| runs.count_common_entries(time));
+            let has_entry =
+                |arrival: Option<Arrival>| arrival.is_some_and(|arrival| arrival.entry_count <= entry_count);
+            let mut required = required_arrivals.iter().filter(|(board, _)| boards.contains(*board));
+            let is_shown = has_entry(arrival) && required.all(|&(_, arrival)| has_entry(arrival));
             if is_shown { &mut holders.shown } else { &mut holders.unconfirmed }.push(device);
         }
         holders.tasks = tasks.iter().map(|task| (task.slot.id().to_owned(), task.board)).collect();

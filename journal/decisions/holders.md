@@ -1,0 +1,44 @@
+# Who has it?
+
+> A holder is confirmed only by an age in its own report, from a run that the archive's store continues, and for the board that has the task now.
+
+## Problem
+
+`shown` must never name a device that lacks the order. [The first design](device-reports.md) compared the entry count and the time of a reported age with the transaction's arrival, and trusted the author.
+Release 0.5.0 confirmed a device wrongly in three ways:
+
+| history | what it inferred |
+|---|---|
+| A task is edited, and then moves | That the holders of the edit's board are the task's crew |
+| An archive is restored from an older backup, meets a tablet, and is restored from a newer one | That a greater count at a later time includes the transaction |
+| The author is restored from a backup, or lacks the move that won | That an author shows what it wrote |
+
+## Moved tasks
+
+The archive follows each task of the transaction to its present board. A holder of that board must also have each move and repair that brought the task or its values there.
+While a slot on the way awaits a repair, none of them is confirmed.
+
+## Restored archives
+
+| option | verdict |
+|---|---|
+| Compare the time too, as in 0.5.0 | Wrong: the discarded run is later in both. |
+| Ignore ages from times at which the store was not running | Not built. It trusts the archive's clock, and relays lower an age's time to their own. |
+| Accept only ages of the present run | Not built. Each restart would make the whole fleet unconfirmed. |
+| **Each age names its run, and the store lists its runs with the entry count at their start** | Built. An age counts up to the start of the next run in that list, and not at all if its run is not there. |
+
+A run's id is 28 random bits, and the store keeps 256. Ages from earlier releases have no run, so every holder is unconfirmed from the archive's upgrade until its next contact.
+
+Four bytes in every age took an idle uplink from under 300 to 324 bytes in 1,600 s, which a test caught. An inventory now has one byte for the run of the previous one.
+
+## Authors
+
+| option | verdict |
+|---|---|
+| The author is always confirmed, as in 0.5.0 | Wrong after a restore. It also skipped the moves from before the last retention checkpoint, which only an age proves. |
+| A report names the device's last own dot | Not built. It adds about 8 bytes to each report, and proves nothing about others' moves. |
+| **No exception** | Built. A direct meeting confirms the author, since its age follows its upload. Behind a courier it is unconfirmed for one more round trip. |
+
+## Left
+
+A report describes the past. A device that is restored after it stays in `shown` until its next one arrives.
