@@ -600,7 +600,9 @@ flag for another board on a due slot, which a tablet that keeps meeting an archi
 
 **Fix.** None has been tried. An archive could walk the dependencies of every departure that follows a return. The fault ends with the upgrade of that tablet.
 
-**Test.** `returned_move_unlisted_beside_0_4`, an expected failure.
+**Test.** `returned_move_unlisted_after_upgrade`.
+
+**In 0.6.0,** an archive [decides from its log](../decisions/recorded-facts.md#marks-of-earlier-releases).
 
 **Cost.** None.
 
@@ -616,7 +618,9 @@ flag for another board on a due slot, which a tablet that keeps meeting an archi
 
 **Fix.** None, and no code was tried. An age could name the run, or the archive could ignore ages from times at which its store was not running.
 
-**Test.** `second_restore_confirms_holder`, an expected failure.
+**Test.** `second_restore_confirms_holder`.
+
+**In 0.6.0,** an age [names its run](../decisions/holders.md#restored-archives).
 
 **Cost.** None.
 

@@ -524,7 +524,9 @@ An equally stale peer therefore displaces nothing.
 No wait avoids it. If no archive ever comes, B2 requires the tablet to show the mate's edits after some meeting. The history in which an archive comes just after that meeting is the same until then.
 The event of that step cannot list the ids, since the mate's state is the same whether an overwritten transaction was on this board or on another. A later event cannot either, since it lists only newly visible transactions (A15).
 
-**Test.** `no_coalescing_takes_snapshots_of_mate`, an expected failure.
+**Test.** `no_coalescing_takes_snapshots_of_mate`.
+
+**In 0.6.0,** a later event [lists the ids](../decisions/recorded-facts.md#the-ids-behind-snapshots).
 
 ## open-join-hides-crew-edits
 

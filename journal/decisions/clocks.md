@@ -26,8 +26,7 @@ all moved tasks. Rows cannot resume, so 128 come first, more in proportion to th
   formula for the stamps from before an upgrade. Its first version left out the step to the next block, and misordered 4 of 16 edits. Renames and closings do not use it.
 - Stamps are now dense: (F, w) lies between F and its successor. Expiry addresses and minimum versions had assumed that nothing does.
 
-**Left.** Between its upgrade and its first bounds, a tablet with a trimmed entry from a fast clock dates its edits of all moved tasks by that entry.
-[No rule of the receiver can do better](../bugs/clocks.md#fast-clock-on-other-item) after a catch-up from 0.4.0. After a complete one from 0.5.0 it could, but the upgrade drops the repaired cut.
+**Left.** A tablet [may lack bounds after its upgrade](#between-an-upgrade-and-the-first-bounds).
 History sorts concurrent changes by time only within a page.
 
 **Cost.** `fleet benchmark --seed 2029 --tablets 200 --hours 72 --tablet tablet-00000 --unshaped catch-up tablet`, development builds, twice each. The second
@@ -37,6 +36,35 @@ row has all changes of 0.6.0 up to that commit. The share of the stamps was not 
 |---|--:|--:|--:|--:|
 | 0.5.0 | 147,442; 147,438 | 9.42; 9.26 | 53.7; 53.1 | 71.4; 73.5 |
 | `cb490238` | 147,999; 148,001 | 9.72; 9.97 | 58.8; 59.4 | 79.2; 79.2 |
+
+### Between an upgrade and the first bounds
+
+A tablet has a fast clock's transaction E from an earlier release. It is upgraded, and writes A to a moved task before any archive has sent it bounds. Another tablet later writes B.
+
+| What the tablet has | Rule |
+|---|---|
+| Each entry that is ahead, whole | It walks back through them, as 0.5.0 did. Exact. |
+| A repaired cut from 0.5.0, and the rest whole | The upgrade keeps that cut. Exact for tasks with a birth that no other device has moved since. |
+| E trimmed by 0.4.0, or in an interrupted catch-up from 0.5.0 | A takes E's date, and beats B. |
+
+**The attempt.** The earlier argument covered only interrupted catch-ups, and a store of 0.4.0 has evidence of a complete one: the meeting, the session's baseline, and an age. I took the cut
+of an age as repaired if the age's entry count equals the cut's size. `fast_clock_before_first_upgraded_meeting` passed. But this history on real nodes of 0.4.0 then lost an edit:
+
+1. E also sets the titles of 513 tasks on the board that they have left. The archive writes 9 repair entries, and E's author is cut off before it stores them.
+2. Another tablet uploads 8 entries and is cut off too. A third, 2,100 entries behind, stalls in a download that has claimed the 9 repairs.
+3. The tablet has a complete, direct meeting. The archive defers the claimed repairs. The age's count is one below the archive's size after the flush of the repairs: 2,111, like the cut.
+
+With E's writes on the other board left out, the tablet gets the same entry, the same cut and the same count. The age's time is earlier in the first history, as it is from an archive with a slower clock.
+
+**So no rule is right in both.** A follows E, so in the first history it must exceed E's stamp. In the second it must stay below B, which is below that stamp. The tablet's store is the same. This assumes that a field is one
+value with one stamp, and that an entry never changes. Causal order ranks above the order of clocks, so A takes the high stamp. `upgraded_edit_beats_trimmed_fast_write` tests that, and
+`fast_clock_in_catch_up_from_0_4` that one meeting ends the limit.
+
+| Outside that assumption, none built | Why not |
+|---|---|
+| A takes its wall time, and is written again once the bounds arrive | A crew mate that has A can meet the repair first, and shows E's value. The second write can also beat an edit that overwrote A. |
+| The archive rewrites A's stamp, and tablets replace their boards | Devices with equal transactions differ until then, and every move, repair or edit that copied the stamp needs rewriting too. |
+| A second register with the high stamp, shown only against a value that a repair has brought | A later move makes B such a value too. Every read, write and move of a field would handle the pair for good. |
 
 The sections below are from 0.4.0. Their blocks are gone, and their proofs still hold.
 

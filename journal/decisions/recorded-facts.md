@@ -32,10 +32,24 @@ Nine real nodes moved 300 tasks at random under an old release, upgraded, and co
 After 0.4.0, tablets lacked 29 of the archive's 188 conflicts in one run: they replay their boards from the log, and the archive had saved marks that no repair has. So an upgraded archive repeats
 each mark that is not evidently from a repair, and any device retracts one that the move's destination lacks.
 
-**Left:**
+Two faults were left, and slots cannot show either. A slot on which a task has returned and a concurrent departure of an old release followed equals one with those moves in sequence.
+And in 4 of 12 random fleets of 0.4.0, tablets listed a conflict that the archive did not: its saved slots lacked the mark of a repair in its own log.
 
-- In 2 of 10 later runs, tablets listed one or two of about 200 conflicts that the upgraded archive did not. I did not trace them. Probably 0.4.0 dropped a logged mark.
-- If an archive of 0.5.0 has already applied a return and a concurrent departure of 0.4.0, its slot no longer has the lost move. Only a search of the log's dependencies would find it.
+So an archive reads its log once after its upgrade, and again for the undecided tasks when an old departure arrives late. After that, none of the 12 fleets differed.
+Without the repetition of logged marks, one of the two fleets in `upgraded_archive_lacks_logged_lost_move` still does.
+
+| option | verdict |
+|---|---|
+| Rewrite old departures in the log with the move that they end | Rejected on paper. Facts also tell history that an operation is new, and the boards would need a rebuild. |
+| Rebuild the archive's boards from the log | Rejected on paper. Tablets with its earlier snapshots would then differ instead. |
+| Mark every old forwarding record as undecided | Rejected on paper. It adds about 7 bytes to most of them, on every tablet. |
+| Write only the mark | Wrong. An upgraded slot knows of no lost move, so its holder retracts the mark at once. |
+| **A repair whose facts name the lost move, after which the ordinary rules mark it** | Built. |
+
+A move is not reported if the winner's author had it in the causal past: its conflict is closed. The pass keeps each task's moves in memory, and searches the
+dependencies only for a board with two arrivals whose departure was not stated. Its time and memory on a large archive are not measured.
+
+**Left,** by reasoning: a late departure of an old release that follows a marked move and loses itself does not retract that mark. All devices then list both moves.
 
 ## The other facts
 
@@ -66,7 +80,12 @@ of 124 and 93 minutes. That commit has other changes too, and I did not separate
 It is a fault of the checker of recorded requests, which takes the birth of a task that is created and moved in one transaction from its destination. The first record was not kept. A new run of 0.5.0 with its
 seed had one such mismatch, and none once the checker used the board of the create.
 
-## Not merged
+## The ids behind snapshots
 
-[A patch](../patches/archive-runs-and-earlier-ids.patch) fixes `second_restore_confirms_holder`, and replaces `no_coalescing_takes_snapshots_of_mate`. It passes 14 nearby cases and 52 meeting tests,
-has not run the model, HTTP or simulator tests, and lacks its documentation.
+With `--no-coalescing`, a stale tablet must still take the snapshots of a crew mate that lacks their entries. It records the gap, asks later peers for it, and lists
+each id once under `earlier_transactions`.
+
+The first version asked from the visible dots outside the gap. That vector is not causally closed, so the response ended on a cut that was not either, and peers showed it.
+Fifty-two meeting tests had passed; one of 300 seeds of the model and one of 300 histories of repeated requests showed it. A gap now keeps the cut that preceded it.
+
+[Holders](holders.md) has the runs of an archive.

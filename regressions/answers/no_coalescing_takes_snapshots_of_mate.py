@@ -1,5 +1,6 @@
 """Expected: with --no-coalescing the change stream lists every transaction id within the archive's retention (R6).
-Open: a tablet that meets a crew mate without that history twice before an archive takes the mate's snapshots.
+A tablet that meets a crew mate without that history twice before an archive takes the mate's snapshots, and lists the
+ids later. 0.5.0: it never lists them.
 """
 
 from support.case import IS_CONTROL, check_condition
@@ -16,7 +17,7 @@ tablet = fleet.add_node("tablet", "--no-coalescing")
 tablet.change_replica_set(join=[board])
 complete_meeting(tablet, archive)
 cursor = tablet.read_snapshot()["cursor"]
-transaction_ids = {dispatcher.commit_operations(build_draw(board, 1)) for _ in range(10)}
+transaction_ids = [dispatcher.commit_operations(build_draw(board, 1)) for _ in range(10)]
 complete_meeting(dispatcher, archive)
 mate.change_replica_set(join=[board])
 sync_own_boards(mate, archive)
@@ -24,7 +25,12 @@ sync_own_boards(mate, archive)
 for peer in (mate, archive) if IS_CONTROL else (mate, mate, archive):
     complete_meeting(tablet, peer)
 assert tablet.read_items(board) == archive.read_items(board)
-listed_ids = {transaction_id for event in tablet.read_events(cursor) for transaction_id in event["transactions"]}
+key = "transactions" if IS_CONTROL else "earlier_transactions"
+events = tablet.read_events(cursor)
+complete_meeting(tablet, archive)
+assert tablet.read_events(cursor) == events
+listed_ids = [listed for event in events for listed in event["transactions"] + event.get("earlier_transactions", [])]
 check_condition(
-    listed_ids >= transaction_ids, f"the change stream lists {len(listed_ids)} of {len(transaction_ids)} ids"
+    listed_ids == transaction_ids == [listed for event in events for listed in event.get(key, [])],
+    f"the events are {events}, expected each of {transaction_ids} once under {key}",
 )

@@ -1,6 +1,6 @@
 """Expected: a move that loses to a concurrent move is reported as a conflict (I8, I26).
-Open: if the losing moves took the task back to its source, and 0.5.0 has applied a winning move of 0.4.0, the upgraded
-archive does not list it.
+0.5.0: if the losing moves took the task back to its source, and 0.4.0 wrote the winning move, the archive does not list
+it.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,6 +1,6 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-0.5.0: for a task that has moved, the earlier wins if its author has a transaction from a fast clock only trimmed, from
-a device of 0.4.0.
+For a task that has moved, that does not hold while the author has a fast clock's transaction only trimmed, from 0.4.0.
+One meeting with an upgraded archive must end that limit, although it brings no entry.
 """
 
 from support.case import IS_CONTROL, check_condition

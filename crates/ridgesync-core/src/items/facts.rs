@@ -16,7 +16,8 @@ pub struct OperationFacts {
     pub has_suffix: bool,
     /// For a move out or a delete, the stamp of the move that had brought the task to this board. It is 0 if a create had,
     /// and [`Stamp::MAX`] if that move is unknown.
-    /// For the edit of a provisional task, it is the stamp of that move or create.
+    /// For the edit of a provisional task, it is the stamp of that move or create. For a repair, it is that of the last move
+    /// to this board, which the author's log shows to have lost.
     pub ended_move: Stamp,
 }
 

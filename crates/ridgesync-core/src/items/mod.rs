@@ -53,6 +53,7 @@ pub use encoding::{Address, Field, Location, StampedField};
 pub use facts::OperationFacts;
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
+pub(crate) use lost_moves::LoggedMoves;
 pub use lost_moves::list_current_conflicts;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};

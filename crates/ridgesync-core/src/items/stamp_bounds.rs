@@ -111,7 +111,7 @@ impl StampBounds {
         other.rows.iter().for_each(|(hash, stamp)| self.raise_row(*hash, *stamp));
     }
 
-    fn add_entry(&mut self, entry: EntryRef<'_>) {
+    pub(crate) fn add_entry(&mut self, entry: EntryRef<'_>) {
         for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
             let stamp = match &operation.effect {
                 Effect::Repair { content, locations } => find_greatest_stamp(content, locations),
@@ -122,7 +122,7 @@ impl StampBounds {
     }
 
     /// A supply never leaves its board, so its slot has all its stamps.
-    fn raise_bound(&mut self, key: ItemKey<'_>, stamp: Stamp) {
+    pub(crate) fn raise_bound(&mut self, key: ItemKey<'_>, stamp: Stamp) {
         if stamp > self.floor && !matches!(key.birth, Birth::Supply { .. }) {
             self.raise_row(hash_id(key.id), stamp);
         }

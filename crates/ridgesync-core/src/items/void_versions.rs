@@ -148,11 +148,13 @@ mod tests {
     #[test]
     fn a_minimum_location_is_removed_if_it_can_derive_from_a_void_move() {
         let name = format_name(MINIMUM_PREFIX, BoardId(2));
-        for (void_stamp, expected_count) in [(Stamp(9), 1), (Stamp(10), 0), (Stamp(20), 0)] {
+        for (void_stamp, expected_count) in
+            [(Stamp::from_bits(9), 1), (Stamp::from_bits(10), 0), (Stamp::from_bits(20), 0)]
+        {
             let mut content = Content::default();
             content.absent.push(AbsentField {
                 name: &name,
-                stamp: Stamp(10).successor(),
+                stamp: Stamp::from_bits(10).successor(),
                 address: Address::default(),
             });
             let mut operation = SliceOperation {
@@ -164,7 +166,7 @@ mod tests {
                 facts: None,
                 effect: Effect::Repair { content, locations: Default::default() },
             };
-            operation.remove_void_versions(BoardId(1), Stamp(30), &[void_stamp]);
+            operation.remove_void_versions(BoardId(1), Stamp::from_bits(30), &[void_stamp]);
             assert_eq!(operation.effect.content().unwrap().absent.len(), expected_count, "{void_stamp:?}");
         }
     }

@@ -23,7 +23,7 @@ use crate::{
 pub(super) fn compute_stored_id(snapshot_cut: &SnapshotCut) -> u64 {
     let store_range =
         |range: DotRange| store3::DotRange { writer: range.writer.0, first: range.first, last: range.last };
-    compute_hash(&(Vec::from_iter(snapshot_cut.cut.ranges().map(store_range)), snapshot_cut.stamp.0))
+    compute_hash(&(Vec::from_iter(snapshot_cut.cut.ranges().map(store_range)), snapshot_cut.stamp.to_bits()))
 }
 
 pub(super) fn convert_state(
@@ -142,7 +142,8 @@ pub(super) fn convert_event(
         Recovered(dots) => CustodyEvent::Recovered(dots.into_iter().map(Dot::from).collect()).into(),
         FloorRaised(cut) => RetentionEvent::ExpiryLearned(cut.into()).into(),
         CoalescedEntriesApplied(step, entries) => {
-            let entries = Vec::from_iter(entries.into_iter().map(|(stamp, body)| (Stamp(stamp), body)));
+            let entries =
+                Vec::from_iter(entries.into_iter().map(|(stamp, body)| (Stamp::from_bits(stamp), body)));
             let transfer = convert_step(step, list_changed_boards(&entries));
             return Ok(std::iter::once(UpgradeEvent::EntriesCoalesced(entries).into())
                 .chain(transfer)
@@ -192,7 +193,7 @@ fn convert_snapshot_cut(stored: store3::Origin, applied_write_offs: &DotSet) -> 
     let write_offs = applied_write_offs.intersection(&stored.cut.0);
     SnapshotCut {
         cut: stored.cut.into(),
-        stamp: Stamp(stored.stamp),
+        stamp: Stamp::from_bits(stored.stamp),
         write_offs,
         dependencies: DotSet::new(),
     }
@@ -293,7 +294,7 @@ impl From<store3::KnownCut> for KnownCut {
 
 impl From<store3::HeadSummary> for HeadSummary {
     fn from(stored: store3::HeadSummary) -> Self {
-        Self { dominated: stored.dominated.0, heads: stored.heads.0, stamp: Stamp(stored.stamp) }
+        Self { dominated: stored.dominated.0, heads: stored.heads.0, stamp: Stamp::from_bits(stored.stamp) }
     }
 }
 
@@ -330,7 +331,7 @@ impl From<store3::JoinRequest> for JoinRequest {
         let boards: BoardSet = stored.boards.into();
         Self {
             device: DeviceId(stored.device),
-            version: Stamp(stored.version),
+            version: Stamp::from_bits(stored.version),
             boards: boards.clone(),
             hop_count: stored.hop_count,
             snapshot_boards: boards,
@@ -347,7 +348,7 @@ mod tests {
         let dots = DotSet::from_prefixes([Dot::new(WriterId(1 << 56), 3)]);
         let learned = SnapshotCut {
             cut: Cut::find_within(dots.clone()),
-            stamp: Stamp(7),
+            stamp: Stamp::from_bits(7),
             write_offs: DotSet::new(),
             dependencies: DotSet::new(),
         };

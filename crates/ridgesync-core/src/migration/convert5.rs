@@ -79,9 +79,10 @@ pub(super) fn convert_state(
         released_labels,
         copy_holders: added.copy_holders,
         has_counted_foreign_bytes: added.has_counted_foreign_bytes,
-        join_request_version: Stamp(added.join_request_version),
+        join_request_version: Stamp::from_bits(added.join_request_version),
         cut_before_lowering: added.cut_before_lowering,
         foreign_writes: added.foreign_writes,
+        repaired_cuts: added.repaired_cuts.into(),
         recovered_transactions: added.recovered_transactions,
         retention_clock: added.retention_clock,
         lag_cut: added.lag_cut,
@@ -182,7 +183,7 @@ pub(super) fn convert_event(
         ForeignWritesLearned(writes) => RemoteEvent::ForeignWritesLearned(writes).into(),
         FutureAgesRemoved { wall_s } => FreshnessEvent::FutureTimesRemoved { wall_s }.into(),
         TransactionsRecovered(dots) => VisibilityEvent::TransactionsRecovered(dots).into(),
-        RepairedCutLearned(_) => return Ok(()),
+        RepairedCutLearned(cut) => UpgradeEvent::RepairedCutLearned(cut).into(),
         ArchiveTimeLearned { time_s, wall_s } => {
             RetentionEvent::ArchiveClockLearned { time_s, wall_s }.into()
         }
@@ -261,7 +262,7 @@ fn convert_piece(
 pub(super) fn compute_stored_id(snapshot_cut: &SnapshotCut) -> u64 {
     let stored = store5::Origin {
         cut: Default::default(),
-        stamp: snapshot_cut.stamp.0,
+        stamp: snapshot_cut.stamp.to_bits(),
         write_offs: snapshot_cut.write_offs.clone(),
         dependencies: snapshot_cut.dependencies.clone(),
     };
@@ -271,7 +272,7 @@ pub(super) fn compute_stored_id(snapshot_cut: &SnapshotCut) -> u64 {
 impl From<store5::Origin> for SnapshotCut {
     fn from(stored: store5::Origin) -> Self {
         let store5::Origin { cut, stamp, write_offs, dependencies } = stored;
-        Self { cut, stamp: Stamp(stamp), write_offs, dependencies }
+        Self { cut, stamp: Stamp::from_bits(stamp), write_offs, dependencies }
     }
 }
 
@@ -300,7 +301,7 @@ impl From<store5::KnownCut> for KnownCut {
 
 impl From<store5::HeadSummary> for HeadSummary {
     fn from(stored: store5::HeadSummary) -> Self {
-        Self { dominated: stored.dominated, heads: stored.heads, stamp: Stamp(stored.stamp) }
+        Self { dominated: stored.dominated, heads: stored.heads, stamp: Stamp::from_bits(stored.stamp) }
     }
 }
 
@@ -368,7 +369,7 @@ impl From<store5::Neighborhood> for Neighborhood {
 impl From<store5::JoinRequest> for JoinRequest {
     fn from(stored: store5::JoinRequest) -> Self {
         let store5::JoinRequest { device, version, boards, hop_count, snapshot_boards } = stored;
-        Self { device, version: Stamp(version), boards, hop_count, snapshot_boards }
+        Self { device, version: Stamp::from_bits(version), boards, hop_count, snapshot_boards }
     }
 }
 

@@ -8,6 +8,7 @@ mod convert3;
 mod convert5;
 mod cut_ids;
 mod labels;
+mod past_bounds;
 mod store3;
 mod store5;
 mod unverified_boards;
@@ -16,6 +17,7 @@ pub(crate) use self::convert5::convert_board_mirror_record;
 use self::cut_ids::SnapshotCutIds;
 pub(crate) use self::labels::convert_labels;
 
+pub(crate) use self::past_bounds::{scan_unrepaired_entries, walk_future_entries};
 use crate::dot_set::WriterTable;
 use crate::state::{
     BoardSource, Counters, Event, PresentFormat, Role, SavedBoard, Settings, SnapshotEvent, State,

@@ -75,10 +75,11 @@ impl<S: Store> Replica<S> {
                 || replica.list_earlier_transactions()?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
+                || replica.check_released_moves(now)?
                 || replica.leave_kept_boards()?
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?
-|| replica.index_released_entries()?;
+                || replica.index_released_entries()?;
             if !has_worked {
                 replica.downloads.has_served_join = false;
                 replica.publish_join_request(now)?;

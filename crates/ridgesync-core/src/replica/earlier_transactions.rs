@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
-use crate::state::VisibilityEvent;
+use crate::state::{UnlistedGap, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Change, Cut, DotSet};
 
@@ -31,16 +31,17 @@ impl<S: Store> Replica<S> {
         change.replaced_boards.iter().find(|board| before.boards.contains(**board))?;
         let listed = DotSet::from_iter(change.transactions.iter().copied());
         let dots = self.state.visible().difference(&before.cut).difference(&listed);
-        (!dots.is_empty()).then_some(VisibilityEvent::TransactionsUnlisted(before.boards, dots))
+        let gap = UnlistedGap { boards: before.boards, base: before.cut, dots };
+        (!gap.dots.is_empty()).then_some(VisibilityEvent::TransactionsUnlisted(gap))
     }
 
     /// Lists the unlisted transactions that the log now covers, and forgets those that no archive serves any more. Returns whether
     /// there were any.
     pub(super) fn list_earlier_transactions(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
-        let found = state.list_unlisted_gaps().find_map(|(boards, dots)| {
+        let found = state.list_unlisted_gaps().find_map(|UnlistedGap { boards, dots, .. }| {
             let ended = match boards.is_empty() {
-                true => dots.clone(),
+                true => dots,
                 false => {
                     dots.intersection(&state.find_covered(&boards).union(state.retention().archive_expired()))
                 }

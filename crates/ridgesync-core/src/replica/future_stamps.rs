@@ -2,7 +2,9 @@
 //! entries, and those of the other visible entries, which the log holds whole.
 
 use super::Replica;
-use crate::items::stamp_bounds::BoundedCut;
+use crate::items::ItemKey;
+use crate::items::stamp_bounds::{BoundedCut, StampBounds};
+use crate::migration::{scan_unrepaired_entries, walk_future_entries};
 use crate::state::{RemoteEvent, State};
 use crate::store::{Store, StoreError};
 use crate::{DotSet, Stamp};
@@ -15,8 +17,18 @@ pub(super) struct FutureStamps {
     limit: Stamp,
     /// The dependencies after the last commit. They are unchanged exactly while that run lasts.
     dependencies: Option<DotSet>,
-    /// `None` if the bounds of a trimmed entry are unknown, as after an upgrade.
-    past: Option<PastBounds>,
+    source: BoundsSource,
+}
+
+/// What bounds the stamps of each task below the limit.
+#[derive(Debug, Default)]
+enum BoundsSource {
+    #[default]
+    Unknown,
+    VisibleCut(Box<PastBounds>),
+    /// The other two stand in while a trimmed entry has no bounds, as after an upgrade.
+    FutureEntries(StampBounds),
+    UnrepairedEntries(StampBounds),
 }
 
 #[derive(Debug)]
@@ -29,9 +41,16 @@ struct PastBounds {
 }
 
 impl FutureStamps {
-    /// The next commit follows no write to a task with `id` that has a greater stamp.
-    pub fn get_bound(&self, id: &[u8]) -> Stamp {
-        self.past.as_ref().map_or(self.limit, |past| past.visible.bounds.get_bound(id).min(self.limit))
+    /// The next commit follows no write to the task `key` that has a greater stamp, and that the task's slot lacks.
+    pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
+        let bounds = match &self.source {
+            BoundsSource::VisibleCut(past) => &past.visible.bounds,
+            BoundsSource::FutureEntries(bounds) => bounds,
+            // Earlier releases did not repair a task without a birth in the same step.
+            BoundsSource::UnrepairedEntries(bounds) if !key.birth.is_from_earlier_release() => bounds,
+            _ => return self.limit,
+        };
+        bounds.get_bound(key.id).min(self.limit)
     }
 
     /// Notes the commit at `wall_s` that has led to `state`.
@@ -64,11 +83,19 @@ impl<S: Store> Replica<S> {
         {
             stamps.limit = latest;
         }
-        let known = stamps.past.take();
-        if latest.seconds() <= wall_s
-            || !state.visibility().dependencies().is_subset(state.visible())
-            || !state.visible().difference(&archived.cut).is_subset(state.whole())
-        {
+        let known = match std::mem::take(&mut stamps.source) {
+            BoundsSource::VisibleCut(known) => Some(known),
+            _ => None,
+        };
+        if latest.seconds() <= wall_s || !state.visibility().dependencies().is_subset(state.visible()) {
+            return Ok(());
+        }
+        if !state.visible().difference(&archived.cut).is_subset(state.whole()) {
+            if let Some(bounds) = walk_future_entries(state, &self.store, wall_s)? {
+                stamps.source = BoundsSource::FutureEntries(bounds);
+            } else if let Some(bounds) = scan_unrepaired_entries(state, &self.store)? {
+                stamps.source = BoundsSource::UnrepairedEntries(bounds);
+            }
             return Ok(());
         }
         // A floor that is ahead applies to all tasks, so a whole log gives lower bounds.
@@ -78,7 +105,7 @@ impl<S: Store> Replica<S> {
         let known = known.filter(|known| known.base == base && known.wall_s <= wall_s);
         let mut visible = known.map_or_else(|| base.clone(), |known| known.visible);
         visible.add_entries(&self.store, state.visible(), wall_s)?;
-        stamps.past = Some(PastBounds { base, visible, wall_s });
+        stamps.source = BoundsSource::VisibleCut(Box::new(PastBounds { base, visible, wall_s }));
         Ok(())
     }
 }

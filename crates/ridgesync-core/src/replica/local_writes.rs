@@ -120,7 +120,7 @@ impl<S: Store> Replica<S> {
                 &state.select_client_boards(),
                 operations,
                 (stamp, now.wall_s),
-                (&|key| future_stamps.get_bound(key.id), state.remote().archived_bounds().bounds.released()),
+                (&|key| future_stamps.get_bound(key), state.remote().archived_bounds().bounds.released()),
             )?)
         })
     }

@@ -16,6 +16,7 @@ mod hidden_boards;
 mod imports;
 mod ingest;
 mod local_writes;
+mod lost_moves;
 mod names;
 mod persistence;
 mod precondition;
@@ -41,6 +42,7 @@ use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
+use self::lost_moves::MoveCheck;
 pub use self::precondition::Precondition;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
@@ -135,6 +137,7 @@ pub struct Replica<S> {
     task_index: TaskIndex,
     births: BirthProgress,
     restoration: RestorationProgress,
+    move_check: Option<MoveCheck>,
     future_stamps: FutureStamps,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
@@ -205,6 +208,7 @@ impl<S: Store> Replica<S> {
             frontier: Frontier::default(),
             births: BirthProgress::default(),
             restoration: RestorationProgress::default(),
+            move_check: None,
             future_stamps: FutureStamps::default(),
             expiry: ExpiryProgress::default(),
             task_index,
@@ -315,6 +319,7 @@ impl<S: Store> Replica<S> {
             task_index,
             births,
             restoration,
+            move_check,
             future_stamps,
             has_unchecked_changes,
             downloads,
@@ -341,6 +346,7 @@ impl<S: Store> Replica<S> {
         *task_index = create_task_index(state);
         births.roll_back();
         *restoration = RestorationProgress::default();
+        *move_check = None;
         *future_stamps = FutureStamps::default();
         *has_unchecked_changes = true;
         // The host can drop the end of a response with the failed work. One that continues reports itself again.

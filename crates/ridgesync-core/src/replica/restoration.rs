@@ -99,7 +99,7 @@ impl<S: Store> Replica<S> {
     fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         let boards = self.state.boards().clone();
         let earlier = std::mem::replace(&mut self.restoration.examined_boards, boards.clone());
-        let mut orphans = Vec::new();
+        let (mut orphans, mut has_undecided_move) = (Vec::new(), false);
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
             // The empty id is that of the board's properties.
@@ -114,6 +114,7 @@ impl<S: Store> Replica<S> {
                 || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
+            has_undecided_move |= !earlier.is_empty() && slot.has_new_undecided_move(board, get_earlier_slot);
             let needs_log = if self.state.role().is_archive() {
                 needs_restoration(&boards, board, slot)
                     || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
@@ -130,6 +131,9 @@ impl<S: Store> Replica<S> {
                 orphans.push((!slot.is_located(), get_slot_key()));
             }
         });
+        if has_undecided_move {
+            self.schedule_move_check()?;
+        }
         let is_behind = self.state.lacks_archived_entries();
         let has_caught_up = std::mem::replace(&mut self.restoration.was_behind, is_behind) && !is_behind;
         if !self.restoration.deferred.is_empty() && (has_caught_up || self.is_log_complete()) {
@@ -305,14 +309,18 @@ impl<S: Store> Replica<S> {
 
     /// Whether the log has the causal past of all that the boards show. A placeholder has no dependencies, so after a
     /// write-off any archived entry can belong to it.
-    fn is_log_complete(&self) -> bool {
+    pub(super) fn is_log_complete(&self) -> bool {
         let state = &self.state;
         state.visible().is_subset(state.whole())
             && (state.notices().applied_write_offs().is_empty()
                 || state.archived().is_subset(state.visible()))
     }
 
-    fn append_restoration(&mut self, slices: &mut [(BoardId, Vec<u8>)], now: Time) -> Result<(), StoreError> {
+    pub(super) fn append_restoration(
+        &mut self,
+        slices: &mut [(BoardId, Vec<u8>)],
+        now: Time,
+    ) -> Result<(), StoreError> {
         let stamp = self.state.issue_successor();
         add_wall_time(slices, stamp, now.wall_s);
         self.append_and_repair(stamp, slices)

@@ -30,6 +30,7 @@ pub(crate) struct StateImage {
     pub known_cuts: Vec<KnownCut>,
     pub known_dots: DotSet,
     pub foreign_writes: ForeignWrites,
+    pub repaired_cuts: Vec<DotSet>,
 
     pub visible: Cut,
     pub boards: BoardMap,

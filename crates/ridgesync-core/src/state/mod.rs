@@ -77,7 +77,7 @@ pub use self::relay::{DiskSpace, JoinRequest, RefillRequest};
 pub(crate) use self::relay::{Neighborhood, REFILL_RENEWAL_S, Relay, RelayEvent, VERIFICATION_HOP_COUNT};
 pub use self::remote_index::{ForeignWrites, KnownCut};
 pub(crate) use self::remote_index::{HeadSummary, RemoteEvent, RemoteIndex};
-pub(crate) use self::repairs::{RepairEvent, RepairSchedule};
+pub(crate) use self::repairs::{MoveCheckScope, RepairEvent, RepairSchedule};
 pub(crate) use self::replacements::{BoardSource, Defect, ReplacementEvent, Replacements};
 pub(crate) use self::replica_set::{Closing, KeepRule, ReplicaSet, ReplicaSetEvent};
 pub(crate) use self::retention::{Retention, RetentionClock, RetentionEvent};
@@ -87,7 +87,7 @@ pub(crate) use self::snapshots::{SnapshotEvent, Snapshots};
 pub use self::transfers::StateTransfer;
 pub(crate) use self::transfers::{TransferEvent, Transfers};
 pub(crate) use self::upgrade::UpgradeEvent;
-pub(crate) use self::visibility::{LoadedStep, PreparedBoards, Visibility, VisibilityEvent};
+pub(crate) use self::visibility::{LoadedStep, PreparedBoards, UnlistedGap, Visibility, VisibilityEvent};
 use crate::items::{BoardMap, BoardState};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet, ReplicaError, Tuning};
 

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Defect, ReleasedLabel, STORE_FORMAT_VERSION, State};
-use crate::{BoardId, BoardSet, Dot, EntryRef, Stamp};
+use super::{Defect, MoveCheckScope, ReleasedLabel, RepairEvent, STORE_FORMAT_VERSION, State};
+use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
 
 /// The skipped variants stand for events of a released journal, and are never written. They must stay last.
 #[derive(Debug, Serialize, Deserialize)]
@@ -21,6 +21,9 @@ pub(crate) enum UpgradeEvent {
     /// The stamps and bodies of the entries of a coalesced step.
     #[serde(skip)]
     EntriesCoalesced(Vec<(Stamp, Bytes)>),
+    /// An archive of release 0.5 has shown this cut.
+    #[serde(skip)]
+    RepairedCutLearned(DotSet),
 }
 
 impl UpgradeEvent {
@@ -35,11 +38,14 @@ impl UpgradeEvent {
             }
             Self::ToFormat6 => {
                 state.remote.record_released_stamp(state.counters.latest_stamp());
+                state.remote.keep_latest_repaired_cut(state.visibility.cut());
                 // The transfers of an earlier release can have its defects.
                 state.transfers.remove_all();
                 state.log.mark_all_unindexed();
+                RepairEvent::MoveCheckScheduled(Some(MoveCheckScope::AllTasks)).apply(state);
                 state.persistence.record_upgrade(STORE_FORMAT_VERSION);
             }
+            Self::RepairedCutLearned(cut) => state.remote.insert_repaired_cut(cut),
             Self::BoardLabeled(board, label) => state.directory.apply_released_label(board, label),
             Self::LeavingChanged(boards, is_leaving) => {
                 state.directory.mark_released_leaving(&boards, is_leaving)

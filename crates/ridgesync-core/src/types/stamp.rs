@@ -22,7 +22,7 @@ const LOGARITHM_BITS: u32 = 6;
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Stamp {
     /// The first element: its second in the high 40 bits, and its counter in the low 24.
-    head: (u64,),
+    head: u64,
     /// The further elements in an order-preserving prefix code, from the highest bit on. The unused bits are 0.
     tail: (u64, u64),
 }
@@ -60,37 +60,37 @@ impl Stamp {
     /// The stamp whose only element has its second in the high 40 of `bits`, and its counter in the low 24.
     #[inline]
     pub const fn from_bits(bits: u64) -> Self {
-        Self { head: (bits,), tail: (0, 0) }
+        Self { head: bits, tail: (0, 0) }
     }
 
     /// The first element, as [`Stamp::from_bits`] takes it.
     #[inline]
     pub const fn to_bits(self) -> u64 {
-        self.head.0
+        self.head
     }
 
     /// The stamp with only the first element.
     #[inline]
     pub const fn to_first_element(self) -> Self {
-        Self::from_bits(self.head.0)
+        Self::from_bits(self.head)
     }
 
     /// A hash of all elements, equal on every device. With one element, it is [`Stamp::to_bits`].
     #[inline]
     pub(crate) fn compute_hash(self) -> u64 {
-        if self.has_tail() { compute_hash(&self) } else { self.head.0 }
+        if self.has_tail() { compute_hash(&self) } else { self.head }
     }
 
     /// The Unix second of the first element.
     #[inline]
     pub const fn seconds(self) -> u64 {
-        self.head.0 >> Self::COUNTER_BITS
+        self.head >> Self::COUNTER_BITS
     }
 
     /// The counter of the first element.
     #[inline]
     pub const fn counter(self) -> u32 {
-        (self.head.0 & ((1 << Self::COUNTER_BITS) - 1)) as u32
+        (self.head & ((1 << Self::COUNTER_BITS) - 1)) as u32
     }
 
     /// The Unix second of the last element. For a write, that is what its author's clock read.
@@ -120,7 +120,7 @@ impl Stamp {
     #[inline]
     pub fn successor(self) -> Self {
         match self.split_last() {
-            (_, None) => Self::from_bits(self.head.0.saturating_add(1)),
+            (_, None) => Self::from_bits(self.head.saturating_add(1)),
             (prefix, Some(last)) => prefix
                 .append(TailElement { counter: last.counter + 1, ..last })
                 .unwrap_or_else(|| prefix.successor()),
@@ -130,7 +130,7 @@ impl Stamp {
     /// This stamp with the previous counter in its last element, or without a further element whose counter is 0.
     pub fn predecessor(self) -> Self {
         match self.split_last() {
-            (_, None) => Self::from_bits(self.head.0.saturating_sub(1)),
+            (_, None) => Self::from_bits(self.head.saturating_sub(1)),
             (prefix, Some(last)) => (last.counter.checked_sub(1))
                 .and_then(|counter| prefix.append(TailElement { counter, ..last }))
                 .unwrap_or(prefix),
@@ -188,27 +188,13 @@ impl Stamp {
     /// The stamps with the first element, the first two, and so on.
     fn list_prefixes(self) -> impl Iterator<Item = Self> {
         let mut tail = self.list_tail();
-        std::iter::successors(Some(Self::from_bits(self.head.0)), move |prefix| prefix.append(tail.next()?))
+        std::iter::successors(Some(Self::from_bits(self.head)), move |prefix| prefix.append(tail.next()?))
     }
 
     /// The stamp without the last element of its tail, and that element.
     fn split_last(self) -> (Self, Option<TailElement>) {
         let last = self.list_prefixes().zip(self.list_tail()).last();
         last.map_or((self, None), |(prefix, element)| (prefix, Some(element)))
-    }
-}
-
-/// The same as [`Stamp::from_bits`], until its last caller is converted.
-#[allow(non_snake_case)]
-pub const fn Stamp(bits: u64) -> Stamp {
-    Stamp::from_bits(bits)
-}
-
-impl std::ops::Deref for Stamp {
-    type Target = (u64,);
-
-    fn deref(&self) -> &(u64,) {
-        &self.head
     }
 }
 
@@ -260,9 +246,9 @@ impl Serialize for Stamp {
         }
         match self.has_tail() {
             true => {
-                (u128::from(self.head.0) | HAS_TAIL, Vec::from_iter(self.list_tail())).serialize(serializer)
+                (u128::from(self.head) | HAS_TAIL, Vec::from_iter(self.list_tail())).serialize(serializer)
             }
-            false => (u128::from(self.head.0),).serialize(serializer),
+            false => (u128::from(self.head),).serialize(serializer),
         }
     }
 }

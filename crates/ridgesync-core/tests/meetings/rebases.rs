@@ -164,6 +164,30 @@ fn a_tablet_without_coalescing_takes_a_mates_snapshots_in_their_second_meeting()
 }
 
 #[test]
+fn a_tablet_without_coalescing_lists_the_transactions_of_snapshots_once_after_a_restart() {
+    let mut fleet = Fleet::new(&["X", "X", "X", "*"]);
+    let restart_tablet = |fleet: &mut Fleet, seed| {
+        let config = ReplicaConfig {
+            min_coalesced_count: None,
+            ..ReplicaConfig::new(DeviceId(TABLET as u32), false, seed)
+        };
+        fleet.replicas[TABLET] = Replica::open(config, fleet.replicas[TABLET].store().clone()).unwrap();
+    };
+    restart_tablet(&mut fleet, 98);
+    upload_addition(&mut fleet, "X");
+    fleet.run_meeting(PEER, ARCHIVE, false);
+    fleet.compact(PEER);
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, PEER, false));
+    assert_eq!(fleet.get_count(TABLET, 'X'), Some(1));
+    restart_tablet(&mut fleet, 99);
+    let change_count = fleet.replicas[TABLET].view().cursor().change_count;
+    for _ in 0..2 {
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        assert_eq!(fleet.replicas[TABLET].view().cursor().change_count, change_count + 1);
+    }
+}
+
+#[test]
 fn a_board_that_only_its_creator_has_written_blocks_no_catch_up_after_a_restart() {
     for [needs_snapshots, is_archived, is_relayed] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0))
     {

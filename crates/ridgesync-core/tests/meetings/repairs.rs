@@ -1,8 +1,10 @@
 //! Which devices write repairs, and when.
 
 use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
+use ridgesync_core::items::{SliceOperation, list_current_conflicts, parse_slice};
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, DeviceId, Dot, Download, Tuning};
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, DeviceId, Dot, Download, EntryRef, Tuning};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -295,4 +297,50 @@ fn the_repairs_that_a_second_round_defers_arrive_in_the_same_meeting() {
     fleet.change_replica_set(2, "D", "");
     fleet.run_meeting(2, 3, false);
     assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
+}
+
+/// Gives device 0 the entry `dot` of `author` as a release before 0.6 writes it.
+fn upload_without_facts(fleet: &mut Fleet, dot: Dot, author: usize) {
+    let mut entries = Vec::new();
+    let mut convert_entry = |entry: EntryRef<'_>| {
+        let mut slices = Vec::new();
+        for (board, slice) in entry.slices() {
+            let (_, output) = slices.push_mut((board, Vec::new()));
+            parse_slice(slice)
+                .for_each(|operation| SliceOperation { facts: None, ..operation }.write(output));
+        }
+        entries.push(entry.with_slices(slices.iter().map(|(board, slice)| (*board, &slice[..]))));
+    };
+    fleet.replicas[author].store().scan_entries(&[dot.into()], &mut convert_entry).unwrap();
+    apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Entries(entries)], fleet.now).unwrap();
+    fleet.flush(0);
+}
+
+#[test]
+fn an_archive_decides_from_its_log_whether_a_released_departure_ends_a_return() {
+    for is_concurrent in [true, false] {
+        let mut fleet = Fleet::new(&["*", "ABC", "ABC", "AC"]);
+        let [first, second, third] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
+        let build_move = |board, to| json!([{"op": "move", "board": board, "item": "task", "to": to}]);
+        fleet.commit(1, json!([{"op": "create", "board": first, "item": "task"}]));
+        fleet.meet_all();
+        fleet.commit(1, build_move(first, second));
+        fleet.commit(1, build_move(second, first));
+        if !is_concurrent {
+            fleet.run_meeting(2, 1, false);
+        }
+        // The departure is not stated in either history.
+        fleet.commit(1, json!([{"op": "set", "board": first, "item": "task", "fields": {"a": 1}}]));
+        fleet.run_meeting(1, 0, false);
+        fleet.now.wall_s += 60;
+        let departure = fleet.commit(2, build_move(first, third));
+        upload_without_facts(&mut fleet, departure, 2);
+        for device in [1, 3, 1, 3] {
+            fleet.run_meeting(device, 0, false);
+        }
+        for device in [0, 1, 3] {
+            let conflict_count = list_current_conflicts(fleet.replicas[device].view().boards(), third).len();
+            assert_eq!(conflict_count, usize::from(is_concurrent), "device {device}");
+        }
+    }
 }

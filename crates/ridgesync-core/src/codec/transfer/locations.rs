@@ -200,7 +200,7 @@ impl KeyModel {
     ) -> Result<Stamp, DecodeError> {
         let candidates = [slot.arrival, if slot.is_created_here() { slot.created } else { Stamp::ZERO }];
         for (candidate, model) in candidates.into_iter().zip(&mut self.is_known_arrival) {
-            if candidate.0 != 0 && model.code(coder, stamp == candidate) {
+            if candidate != Stamp::ZERO && model.code(coder, stamp == candidate) {
                 return Ok(candidate);
             }
         }

@@ -50,6 +50,12 @@ impl LostMoves {
         self.undecided_through = self.undecided_through.max(stamp);
     }
 
+    /// Takes over what a device has found in its log: no departure ends the last move to the board, which has `stamp`.
+    fn learn_lost_move(&mut self, stamp: Stamp) {
+        self.own_move = self.own_move.max(Some(LostMove::new(stamp)));
+        self.undecided_through = self.undecided_through.min(stamp.predecessor());
+    }
+
     /// Ends the own move if it is at most `stamp`. Unless that `is_certain`, the slot will not retract its mark.
     fn end_own_move(&mut self, stamp: Stamp, is_certain: bool) {
         if let Some(ended) = self.own_move.take_if(|lost| lost.stamp <= stamp).filter(|_| !is_certain) {
@@ -98,7 +104,10 @@ impl SlotData<'_> {
                     state.leave_undecided(stamp);
                 }
             }
-            (Effect::Repair { locations, .. }, _) => keys = locations,
+            (Effect::Repair { locations, .. }, facts) => {
+                facts.into_iter().for_each(|facts| state.learn_lost_move(facts.ended_move));
+                keys = locations;
+            }
             _ if operation.is_move_to(board)
                 && stamp > previous.last_arrival.max(state.undecided_through) =>
             {

@@ -10,10 +10,12 @@
 
 mod encoding;
 mod listing;
+mod log_check;
 mod merge;
 mod verdicts;
 
 pub use listing::list_current_conflicts;
+pub(crate) use log_check::LoggedMoves;
 
 use super::{Location, SlotData};
 use crate::{BoardId, Stamp};

@@ -46,12 +46,14 @@ pub fn create_urgent_request(stream: Stream, context: &RequestContext<'_>) -> Op
             let lost = state.visible().difference(state.archived()).difference(state.whole());
             request_entries(lost.intersection(&peer.inventory.as_ref()?.stored), u64::MAX)
         }
-        GAPS if has_snapshots => request_gaps(context).filter(|request| {
-            // Another session can bring snapshots for as long as the round lasts.
-            let asked = BoardSet::union_all(round.gap_scopes.iter().cloned());
-            keep_if_new(request)
-                || matches!(request, Request::CatchUp(request) if !request.scope.is_subset(&asked))
-        }),
+        GAPS if has_snapshots => {
+            request_gaps(context).or_else(|| request_unlisted_entries(context)).filter(|request| {
+                // Another session can bring snapshots for as long as the round lasts.
+                let asked = BoardSet::union_all(round.gap_scopes.iter().cloned());
+                keep_if_new(request)
+                    || matches!(request, Request::CatchUp(request) if !request.scope.is_subset(&asked))
+            })
+        }
         // A gateway takes snapshots from tablets as relay data.
         SNAPSHOTS if !state.role().is_gateway() || context.inputs.config.is_peer_archive => {
             request_own_boards(context)
@@ -362,6 +364,20 @@ fn request_gaps(context: &RequestContext<'_>) -> Option<Request> {
     let request =
         CatchUp { scope: boards.into(), from: from.into(), covered: covered.into(), purpose: Purpose::Gaps };
     has_gap.then_some(Request::CatchUp(request))
+}
+
+/// Asks for the entries of the oldest transactions whose ids the change stream has yet to list.
+fn request_unlisted_entries(context: &RequestContext<'_>) -> Option<Request> {
+    let state = context.inputs.state;
+    let gap = (state.list_unlisted_gaps())
+        .find(|gap| !gap.boards.is_empty() && !gap.dots.intersection(&context.peer.visible).is_empty())?;
+    let covered = state.find_covered(&gap.boards).union(&gap.base);
+    Some(Request::CatchUp(CatchUp {
+        scope: gap.boards.into(),
+        from: gap.base.into(),
+        covered: covered.into(),
+        purpose: Purpose::Gaps,
+    }))
 }
 
 /// The active boards whose staged snapshot includes unarchived entries that the log lacks. The stream `CUSTODY` has

@@ -10,7 +10,7 @@ fn list_messages() -> Vec<Message> {
     fn refer<Set: Default>(id: u32) -> SetRef<Set> {
         SetRef { id, set: Set::default() }
     }
-    let (device, stamp, bytes) = (DeviceId(7), Stamp(9), || vec![0xab]);
+    let (device, stamp, bytes) = (DeviceId(7), Stamp::from_bits(9), || vec![0xab]);
     let (archive_time, position) = (
         Some(ArchiveTime { archive: device, run: Default::default(), time_s: 300, entry_count: 2 }),
         SlotPosition { board: BoardId(5), item: bytes() },

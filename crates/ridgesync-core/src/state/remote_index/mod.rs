@@ -26,6 +26,8 @@ pub(crate) struct RemoteIndex {
     foreign_writes: ForeignWrites,
     /// The bounds on the stamps of the archived entries.
     archived_bounds: BoundedCut,
+    /// Cuts that an archive of release 0.5 has shown, and so has repaired. They stand in for bounds until those arrive.
+    repaired_cuts: Vec<DotSet>,
     /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
     #[serde(skip)]
     step_count: u64,
@@ -82,6 +84,7 @@ impl RemoteEvent {
             Self::BoundsChanged { cut, change } => {
                 remote.archived_bounds.cut = cut.unwrap_or_else(|| archived.to_dots());
                 remote.archived_bounds.bounds.apply_change(change);
+                remote.repaired_cuts.retain(|cut| !cut.is_subset(&remote.archived_bounds.cut));
             }
         }
     }
@@ -111,11 +114,27 @@ impl RemoteIndex {
         (heads, stamp)
     }
 
+    /// The largest repaired cut within `visible`.
+    pub fn find_repaired_cut(&self, visible: &DotSet) -> Option<&DotSet> {
+        let cuts = self.repaired_cuts.iter().filter(|cut| !cut.is_empty() && cut.is_subset(visible));
+        cuts.max_by_key(|cut| cut.count_dots())
+    }
+
+    pub(super) fn insert_repaired_cut(&mut self, cut: DotSet) {
+        self.repaired_cuts.push(cut);
+    }
+
+    /// Keeps only the largest repaired cut within `visible`, which every later commit follows.
+    pub(super) fn keep_latest_repaired_cut(&mut self, visible: &DotSet) {
+        self.repaired_cuts = Vec::from_iter(self.find_repaired_cut(visible).cloned());
+    }
+
     pub(super) fn from_image(image: &StateImage) -> Self {
         Self {
             cuts: image.known_cuts.clone(),
             dots: image.known_dots.clone(),
             foreign_writes: image.foreign_writes.clone(),
+            repaired_cuts: image.repaired_cuts.clone(),
             ..Self::default()
         }
     }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::detached::DetachedCommits;
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::steps::LoadedStep;
+pub(crate) use self::unlisted_transactions::UnlistedGap;
 use self::unlisted_transactions::UnlistedTransactions;
 use super::invariants::check_subset;
 use super::{BoardSource, Defect, SavedBoard, State, StateImage};
@@ -83,8 +84,8 @@ pub(crate) enum VisibilityEvent {
     HeadsAdded(DotSet),
     /// Those of the entries that a recovery has restored which a client has written.
     TransactionsRecovered(DotSet),
-    /// Snapshots of these boards have made these dots visible.
-    TransactionsUnlisted(BoardSet, DotSet),
+    /// Snapshots have made these dots visible.
+    TransactionsUnlisted(UnlistedGap),
     /// A change has listed these dots since, or none can.
     TransactionsListed(DotSet),
 }
@@ -131,9 +132,7 @@ impl VisibilityEvent {
             Self::TransactionsRecovered(dots) => {
                 visibility.recovered_transactions = visibility.recovered_transactions.union(&dots)
             }
-            Self::TransactionsUnlisted(boards, dots) => {
-                visibility.unlisted_transactions.insert_gap(boards, dots)
-            }
+            Self::TransactionsUnlisted(gap) => visibility.unlisted_transactions.insert_gap(gap),
             Self::TransactionsListed(dots) => visibility.unlisted_transactions.remove_dots(&dots),
         }
         Ok(None)

@@ -3,38 +3,53 @@
 use serde::{Deserialize, Serialize};
 
 use crate::state::State;
-use crate::{BoardSet, DotSet};
+use crate::{BoardSet, Cut, DotSet};
 
 /// Beyond this many sets of boards, the last gap takes further dots and boards.
 const MAX_GAP_COUNT: usize = 16;
 
-/// Disjoint sets of visible dots that no change has listed, each with the boards that were shown when they became visible.
+/// Visible dots that no change has listed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct UnlistedGap {
+    /// The boards that were shown when the dots became visible.
+    pub boards: BoardSet,
+    /// The visible cut before that. A request must start from it: the visible dots outside the gap are not causally closed.
+    pub base: Cut,
+    pub dots: DotSet,
+}
+
+/// Disjoint gaps, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UnlistedTransactions {
-    gaps: Vec<(BoardSet, DotSet)>,
+    gaps: Vec<UnlistedGap>,
 }
 
 impl UnlistedTransactions {
-    pub fn insert_gap(&mut self, boards: BoardSet, dots: DotSet) {
+    pub fn insert_gap(&mut self, gap: UnlistedGap) {
         let is_full = self.gaps.len() >= MAX_GAP_COUNT;
-        match self.gaps.last_mut().filter(|(last_boards, _)| is_full || *last_boards == boards) {
-            Some(last) => *last = (last.0.union(&boards), last.1.union(&dots)),
-            None => self.gaps.push((boards, dots)),
+        match self.gaps.last_mut().filter(|last| is_full || last.boards == gap.boards) {
+            Some(UnlistedGap { boards, base, dots }) => {
+                (*boards, *base, *dots) =
+                    (boards.union(&gap.boards), base.meet(&gap.base), dots.union(&gap.dots));
+            }
+            None => self.gaps.push(gap),
         }
     }
 
     pub fn remove_dots(&mut self, removed: &DotSet) {
-        self.gaps.retain_mut(|(_, dots)| {
-            *dots = dots.difference(removed);
-            !dots.is_empty()
+        self.gaps.retain_mut(|gap| {
+            gap.dots = gap.dots.difference(removed);
+            !gap.dots.is_empty()
         });
     }
 }
 
 impl State {
-    /// Each set of unlisted dots, the oldest first, after those of its boards that are still shown.
-    pub(crate) fn list_unlisted_gaps(&self) -> impl Iterator<Item = (BoardSet, &DotSet)> {
-        let gaps = self.visibility.unlisted_transactions.gaps.iter();
-        gaps.map(|(boards, dots)| (boards.intersection(self.active()).difference(self.hidden()), dots))
+    /// The gaps, the oldest first, each with those of its boards that are still shown.
+    pub(crate) fn list_unlisted_gaps(&self) -> impl Iterator<Item = UnlistedGap> {
+        self.visibility.unlisted_transactions.gaps.iter().map(|gap| UnlistedGap {
+            boards: gap.boards.intersection(self.active()).difference(self.hidden()),
+            ..gap.clone()
+        })
     }
 }
