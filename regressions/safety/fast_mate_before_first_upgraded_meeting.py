@@ -1,6 +1,6 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-0.4.0: for a task that has moved, the earlier wins if its author has a transaction of a crew mate with a fast clock. Once,
-that lasted until the first meeting with an upgraded archive.
+0.4.0: for a task that has moved, the earlier wins if its author has a transaction of a crew mate with a fast clock.
+Once, that lasted until the first meeting with an upgraded archive.
 """
 
 from support.case import IS_CONTROL, check_condition
