@@ -4,14 +4,14 @@
 
 ## Problem
 
-The writer's `EventLoop` had 26 fields. It scheduled work, and also maintained both mirrors, the salvage and the reserve, so any
+The writer's `EventLoop` had 28 fields. It scheduled work, and also maintained both mirrors, the salvage and the reserve, so any
 change of the schedule could skip a second copy. `rebuild_replica` nested its fallbacks in closures over 100 lines. The simulator replaces the
 whole store, so the node's own error paths ran only in directed tests of four calls.
 
 ## Ownership
 
 `Storage` has the replica, the mirrors, the loss marker and the failure counts, and is the only caller of the publisher. The disk store is private to its module.
-`EventLoop` keeps 12 fields, all of them queues or deadlines. The order of all operations is unchanged.
+`EventLoop` keeps 13 fields: the storage, the clock, and its queues and deadlines. The order of all operations is unchanged.
 
 Two identical logs, with SQLite as a derived index, were not built: no open case needs them, and about 110 cases name the present files.
 
