@@ -9,7 +9,9 @@ model follows what the clients have asked for. The run fails if:
 - with unique ids, an item differs from the model at the end;
 - with `--id-count`, an item that was as in the model is shown twice at the end, or a settled fleet loses it.
 
-Earlier releases merged items with one id, so with `--id-count` a client can have addressed a mixture of two.
+Earlier releases merged items with one id, so with `--id-count` a client can have addressed a mixture of two. The model
+cannot judge those, nor two creates of one id on one board, which are one item if they are concurrent. It counts the other
+differences as `wrong_unambiguous`.
 """
 
 import argparse
@@ -67,6 +69,12 @@ class Run:
         self.model: dict[str, ItemState] = {}
         self.deleted_titles: set[str] = set()
         self.traces: defaultdict[str, list[str]] = defaultdict(list)
+        self.ambiguous_titles: set[str] = set()
+        # The title on which each field value was written, and the titles created with each board and id.
+        self.value_titles: dict[str, str] = {}
+        self.created_titles: defaultdict[tuple[str, str], set[str]] = defaultdict(set)
+        # The boards to which a client has taken each title.
+        self.title_boards: defaultdict[str, set[str]] = defaultdict(set)
         self.clock_offset_s = 0
         self.counts: Counter[str] = Counter()
 
@@ -115,6 +123,7 @@ class Run:
             self.traces[operation["item"].split("~")[0]].append(
                 f"{node.get_release()} {node.name} {title} {operation}"
             )
+            self.record_origins(title, operation)
             board, fields, counters = self.model.get(
                 title, (operation["board"], {}, operation.get("counters", {}))
             )
@@ -125,6 +134,33 @@ class Run:
             elif operation["op"] == "move":
                 self.deleted_titles.discard(title)
             self.model[title] = (operation.get("to", board), fields | operation.get("fields", {}), counters)
+
+    def record_origins(self, title: str, operation: dict[str, Any]) -> None:
+        self.title_boards[title].add(operation.get("to") or operation["board"])
+        if operation["op"] == "set":
+            self.value_titles.update(dict.fromkeys(operation["fields"].values(), title))
+        elif operation["op"] == "create":
+            titles = self.created_titles[operation["board"], operation["item"]]
+            titles.add(title)
+            self.ambiguous_titles |= titles if len(titles) > 1 else set()
+
+    def record_mixture(self, item: str, shown: ItemState) -> None:
+        """A client addresses `item`. If that has the values, the kind or the board of another, so may its namesakes."""
+        board, fields, counters = shown
+        title = fields["title"]
+        has_own_values = all(self.value_titles.get(value, title) == title for value in fields.values())
+        if not (
+            has_own_values
+            and bool(counters) == bool(self.model[title][2])
+            and board in self.title_boards[title]
+        ):
+            for (_, other), titles in self.created_titles.items():
+                if other == item.split("~")[0]:
+                    self.ambiguous_titles |= {name for name in titles if board in self.title_boards[name]}
+            self.ambiguous_titles |= {
+                title,
+                *(self.value_titles.get(value, title) for value in fields.values()),
+            }
 
     def set_clock(self, node: Node) -> None:
         """Call it before meetings too: release 0.3.0 keeps the lead of a stamp ahead of its clock."""
@@ -142,6 +178,7 @@ class Run:
             for board, item, (fields, counters) in generator.sample(
                 items, min(len(items), generator.randint(1, 3))
             ):
+                self.record_mixture(item, (board, fields, counters))
                 target = {"board": board, "item": item, "title": fields["title"]}
                 value = f"value-{self.counts['transactions']}-{len(operations)}"
                 edit = {
@@ -246,7 +283,9 @@ class Run:
                 require(not differing, f"{node.name} differs from the first node on {board}: {differing[:2]}")
         wrong = self.list_wrong_titles()
         newly_wrong = {title: items for title, items in wrong.items() if title not in wrong_before}
+        unambiguous = sorted(wrong.keys() - self.ambiguous_titles)
         self.counts.update(items=len(self.model), wrong_after=len(wrong))
+        self.counts.update(ambiguous=len(self.ambiguous_titles), wrong_unambiguous=len(unambiguous))
         if not self.options.unsettled:
             self.counts.update(wrong_before=len(wrong_before), newly_wrong=len(newly_wrong))
         for title, items in (newly_wrong if self.options.id_count else wrong).items():
