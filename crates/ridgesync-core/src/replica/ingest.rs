@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Replica;
+use super::{Frontier, Replica};
 use crate::state::{
     ArchiveTime, CustodyEvent, DirectoryEvent, FreshnessEvent, JoinRequest, LogEvent, NoticeEvent,
     RelayEvent, RemoteEvent, ReplacementEvent, RetentionEvent, TransferEvent,
@@ -226,11 +226,12 @@ impl<S: Store> Replica<S> {
         if entries.is_empty() {
             return Ok(());
         }
-        let mut replaced_bytes = 0;
+        let (mut replaced_bytes, mut has_changed_slice) = (0, false);
         self.store.scan_dots(&state.log().coverage().select_dots(&new_dots), &mut |stored| {
             if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
                 replaced_bytes += state.budget().count_foreign_bytes(stored);
                 merge_slices(&mut entries[index], stored);
+                has_changed_slice |= !has_slices(entries[index].as_ref(), stored);
             }
         })?;
         let added_bytes: u64 =
@@ -244,6 +245,11 @@ impl<S: Store> Replica<S> {
             entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
         if !whole.is_empty() {
             self.record(LogEvent::Stored(whole))?;
+        }
+        // Only one of the two copies was translated. The journal and a prepared step refer to the former slices.
+        if has_changed_slice {
+            self.frontier = Frontier::default();
+            self.write_save_point()?;
         }
         self.find_duplicates(&entries)
     }
@@ -306,6 +312,12 @@ impl<S: Store> Replica<S> {
 /// A time from a clock that is ahead would make the boards look fresh for as long as its error.
 fn limit_archive_time(archive_time: ArchiveTime, wall_s: u64) -> ArchiveTime {
     ArchiveTime { time_s: archive_time.time_s.min(wall_s), ..archive_time }
+}
+
+/// Whether `entry` has each slice of `other`, byte for byte. Both list them ascending by board.
+fn has_slices(entry: EntryRef<'_>, other: EntryRef<'_>) -> bool {
+    let mut slices = entry.slices();
+    other.slices().all(|slice| slices.any(|own| own == slice))
 }
 
 /// Adds to `entry`, unless it is whole, the slices that only `other` has.

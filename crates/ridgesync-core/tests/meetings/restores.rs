@@ -4,7 +4,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
-use ridgesync_core::{Dot, MemoryStore, ReplicaError, RequestOutcome};
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, Dot, EntryRef, MemoryStore, ReplicaError, RequestOutcome};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -36,6 +38,23 @@ fn a_request_is_not_repeated_once_its_entry_has_returned() {
     // Each device has its own request ids.
     assert_ne!(commit_request(&mut fleet, 1, "first").unwrap(), ids[0]);
     assert_eq!(fleet.get_count(1, 'X'), Some(3));
+}
+
+#[test]
+fn a_restart_shows_the_same_boards_after_a_translated_copy_has_replaced_an_applied_entry() {
+    let mut fleet = Fleet::new(&["X", "*", "XY"]);
+    let dot = fleet.add(2, "XY");
+    fleet.run_meeting(2, 1, true);
+    fleet.run_meeting(0, 1, false);
+    let (board, mut copies) = (fleet.boards[&'X'], Vec::new());
+    let mut translate_entry = |entry: EntryRef<'_>| {
+        copies.push(entry.with_slices(entry.slices().filter(|(other, _)| *other != board)))
+    };
+    fleet.replicas[1].store().scan_entries(&[dot.into()], &mut translate_entry).unwrap();
+    apply_deliveries(&mut fleet.replicas[0], vec![Delivery::NeededEntries(copies)], fleet.now).unwrap();
+    assert_eq!(fleet.get_count(0, 'X'), Some(1));
+    fleet.restart(0);
+    assert_eq!(fleet.get_count(0, 'X'), Some(1));
 }
 
 #[test]
