@@ -1,5 +1,5 @@
-"""Expected: a tablet behind relays gets both tasks of 0.3.0 with one id, also if it edits one while the snapshots travel (I15).
-Without the fix: the edit is replayed on the relay's snapshot and merges the tasks again, and the relay never fetches a later one.
+"""Expected: a tablet behind relays gets both tasks of 0.3.0 with one id, also after an edit of one (I15).
+Without the fix: its replay on the relay's snapshot merges the tasks again, and the relay fetches no later snapshot.
 """
 
 from support.case import IS_CONTROL

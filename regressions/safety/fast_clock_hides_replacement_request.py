@@ -1,4 +1,4 @@
-"""Expected: a relay follows a tablet's request for replacement snapshots, although it knows a later version of its request (I15).
+"""Expected: a relay follows a tablet's request for replacement snapshots, also after one with a higher version (I15).
 Without the fix: only a join overrides such a version, and the tablet shows two tasks of 0.3.0 with one id as one.
 """
 

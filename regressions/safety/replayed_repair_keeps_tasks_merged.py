@@ -1,4 +1,4 @@
-"""Expected: tablets behind relays get both tasks of 0.3.0 with one id after a conflict on them, and stop repairing (I15).
+"""Expected: tablets behind relays get both tasks of 0.3.0 with one id after a conflict on them (I15).
 Without the fix: each snapshot lacks their latest repair, whose replay merges the tasks and causes the next repair.
 """
 

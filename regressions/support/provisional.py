@@ -51,9 +51,9 @@ class ProvisionalCamp:
         self.carry_to_archive_and_back()
         assert all(len(tablet.read_items(self.target)) == 1 for tablet in self.tablets)
 
-    def check_tablets(self):
+    def check_tablets(self, tablets=None):
         expected = self.archive.read_snapshot()["boards"]
-        for tablet in self.tablets:
+        for tablet in tablets or self.tablets:
             for board, content in tablet.read_snapshot()["boards"].items():
                 check_condition(
                     content == expected[board], f"{tablet.name} shows {content}, expected {expected[board]}"

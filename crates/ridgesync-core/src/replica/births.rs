@@ -112,12 +112,7 @@ impl<S: Store> Replica<S> {
             boards.extend(state.find_untranslated_boards().iter());
         } else if !supplies.is_empty() && self.births.translator.is_none() {
             let searched = searched.as_ref().unwrap_or(self.flushed.0.visible());
-            let mut dots =
-                state.visible().difference(&searched.meet(replayed_cut.as_ref().unwrap_or(searched)));
-            if !state.visible().is_subset(state.whole()) {
-                // These are replayed on the snapshot of a join.
-                dots.insert_all(&state.visible().difference(state.archived()));
-            }
+            let dots = state.visible().difference(&searched.meet(replayed_cut.as_ref().unwrap_or(searched)));
             self.store.scan_dots(&dots, &mut |entry| {
                 for (board, slice) in entry.slices() {
                     let mut operations = parse_slice(slice).filter(SliceOperation::may_need_translation);
@@ -133,7 +128,7 @@ impl<S: Store> Replica<S> {
         if !boards.is_subset(self.state.replacements().get_boards(Defect::ProvisionalIds)) {
             self.record(ReplacementEvent::DefectFound(Defect::ProvisionalIds, boards))?;
         }
-        Ok(!self.state.replacements().get_boards(Defect::ProvisionalIds).is_empty())
+        Ok(self.state.has_provisional_boards())
     }
 
     /// Whether the provisional boards among `sources` must wait for later snapshots, since an untranslated repair would be
@@ -150,20 +145,19 @@ impl<S: Store> Replica<S> {
         if boards.is_empty() {
             return Ok(false);
         }
-        let (mut untranslated, mut repairs) = (Vec::new(), Vec::new());
+        let (mut untranslated, mut is_postponed) = (Vec::new(), false);
         for (cut, boards) in state.snapshots().group_by_cut(&boards) {
             self.store.scan_dots(&state.visible().difference(cut), &mut |entry| {
                 let slices = entry.slices().filter(|(board, _)| boards.contains(*board));
                 for operation in slices.flat_map(|(_, slice)| parse_slice(slice)) {
                     if operation.may_need_translation() {
                         untranslated.push(entry.dot);
-                        repairs.extend(operation.effect.is_maintenance().then_some(entry.dot));
+                        is_postponed |= operation.effect.is_maintenance();
                     }
                 }
             })?;
         }
-        let is_postponed = !repairs.is_empty();
-        let awaited = DotSet::from_prefixes(if is_postponed { repairs } else { untranslated });
+        let awaited = DotSet::from_prefixes(untranslated);
         self.state.set_awaited_translations(match is_postponed {
             true => awaited.union(self.state.get_awaited_translations()),
             false => awaited,

@@ -50,7 +50,7 @@ use self::slot_expiry::ExpiryProgress;
 use crate::items::{BoardMap, TaskIndex};
 use crate::migration::load_state;
 use crate::state::arrivals::{record_arrivals, record_run};
-use crate::state::{Event, RunId, Settings, State, UpgradeEvent};
+use crate::state::{Event, RunId, Settings, State, UpgradeEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::types::serialization::compute_hash;
 use crate::{BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
@@ -396,6 +396,9 @@ impl<S: Store> Replica<S> {
         if self.store.is_persistent() {
             self.journal_record =
                 self.state.persistence().append_event(&event, std::mem::take(&mut self.journal_record));
+        }
+        if let Event::Visibility(VisibilityEvent::Installed { boards, .. }) = &event {
+            self.births.record_installation(&self.state, boards);
         }
         let is_local = event.is_local_commit();
         let (was_hidden, listed) = (self.state.hidden().clone(), self.get_listed_state());

@@ -46,10 +46,11 @@ impl<S: Store> Replica<S> {
     /// Repairs each task that the boards show twice, or without a value that another of them has applied. Call it
     /// before the boards are read or published.
     pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
-        if self.has_unchecked_changes || self.births.has_failed() {
-            self.assign_births()?;
-        }
         for _ in 0..MAX_ROUND_COUNT {
+            // A repair of a provisional task can take it to another board.
+            if self.has_unchecked_changes || self.births.has_failed() {
+                self.assign_births()?;
+            }
             if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }

@@ -22,7 +22,6 @@ impl<S: Store> Replica<S> {
         if !is_rebase && self.postpone_replacement(&boards)? {
             return Ok(true);
         }
-        self.births.record_installation(&self.state, &boards);
         let truncated = self.find_truncated_snapshots(&boards, &added)?;
         match truncated.is_empty() {
             true => self.record(VisibilityEvent::Installed { boards, added })?,

@@ -42,6 +42,7 @@ impl UpgradeEvent {
                 // The transfers of an earlier release can have its defects.
                 state.transfers.remove_all();
                 state.log.mark_all_unindexed();
+                state.mark_untranslated_copies();
                 RepairEvent::MoveCheckScheduled(Some(MoveCheckScope::AllTasks)).apply(state);
                 state.persistence.record_upgrade(STORE_FORMAT_VERSION);
             }

@@ -167,7 +167,7 @@ impl View {
     }
 
     /// The entries that this device neither shows nor holds whole, although peers count them as archived or an
-    /// entry in the log follows them.
+    /// entry in the log follows them. Also the damaged ones that keep an archive from translating its log.
     pub(crate) fn find_missing(&self, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
         let state = &self.0;
         let waiting = state.whole().difference(state.visible());
@@ -177,11 +177,8 @@ impl View {
                 entry.dependencies().filter(|dot| !waiting.contains(*dot) && !state.visible().contains(*dot)),
             )
         })?;
-        Ok(state
-            .archived()
-            .union(&DotSet::from_prefixes(required))
-            .difference(state.visible())
-            .difference(&waiting))
+        let unknown = state.archived().union(&DotSet::from_prefixes(required)).difference(state.visible());
+        Ok(unknown.difference(&waiting).union(&state.find_translation_gaps()))
     }
 
     /// Returns the held-back transactions, and the count of those in unfinished steps.

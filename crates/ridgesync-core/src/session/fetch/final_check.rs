@@ -3,7 +3,6 @@
 //! A tablet repairs conflicts and repeated requests after its download, and an archive repairs after each upload. An upload
 //! can also release entries that the archive has held back. One more request on the active boards exchanges all of those.
 
-use crate::DotSet;
 use crate::session::channel::{Channel, Inputs};
 use crate::state::State;
 
@@ -13,8 +12,8 @@ const MAX_CHECK_COUNT: u32 = 6;
 #[derive(Default)]
 pub struct FinalCheck {
     /// The number of own entries at the last request on the active boards, and of entries sent before the end of its
-    /// response. Also the translations that were awaited then, for which older snapshots do not suffice.
-    counts: Option<(u64, u64, DotSet)>,
+    /// response.
+    counts: Option<(u64, u64)>,
     check_count: u32,
 }
 
@@ -33,25 +32,23 @@ impl FinalCheck {
         let counts = count_entries(inputs.state, channel);
         // Either side can have evicted the history between two snapshots while they arrived.
         let is_stale = self.check_count == 0 && inputs.state.snapshot_needs().has_begun_rebase();
+        // The replacements can have lacked an untranslated entry, or have been staged in an earlier meeting.
+        let is_provisional = inputs.state.has_provisional_boards();
         let is_due = Self::is_needed(inputs)
             && !channel.lifecycle.is_complete()
             && self.check_count < MAX_CHECK_COUNT
-            && self.counts.take_if(|earlier| is_stale || *earlier != counts).is_some();
+            && self.counts.take_if(|earlier| is_stale || is_provisional || *earlier != counts).is_some();
         self.check_count += u32::from(is_due);
         is_due
     }
 }
 
 /// An upload causes nothing that a device without boards needs.
-fn count_entries(state: &State, channel: &Channel) -> (u64, u64, DotSet) {
+fn count_entries(state: &State, channel: &Channel) -> (u64, u64) {
     let sent_count = if state.active().is_empty() && state.joining().is_empty() {
         0
     } else {
         channel.progress.entries_sent
     };
-    (
-        state.select_own_dots(state.visible()).count_dots(),
-        sent_count,
-        state.get_awaited_translations().clone(),
-    )
+    (state.select_own_dots(state.visible()).count_dots(), sent_count)
 }

@@ -149,7 +149,13 @@ impl SnapshotSource {
         let find_piece = |(hash, _): &(u64, u32)| {
             large_pieces.find_piece(*hash).or_else(|| cached.clone().filter(|kept| kept.frame_hash == *hash))
         };
-        if let Some(kept) = peer.partial_frames.iter().find_map(find_piece)
+        // One outdated piece would make a replacement useless.
+        let is_usable = |kept: &LargePiece| {
+            stream != REPLACING_SNAPSHOTS
+                || !request.held_boards.contains(kept.board)
+                || adds_entries(&kept.snapshot_cut)
+        };
+        if let Some(kept) = peer.partial_frames.iter().find_map(find_piece).filter(is_usable)
             && let Some(part) = parts.iter_mut().find(|part| {
                 (part.board, &part.piece.start, &part.piece.end)
                     == (kept.board, &kept.piece.start, &kept.piece.end)

@@ -7,10 +7,38 @@ use crate::state::Piece;
 use crate::{BoardId, BoardSet, Dot, DotRange, DotSet};
 
 impl State {
+    pub fn has_provisional_boards(&self) -> bool {
+        !self.replacements.get_boards(Defect::ProvisionalIds).is_empty()
+    }
+
+    /// On an archive with provisional boards, the visible entries that damage has removed from the log. Any of them can
+    /// be in the causal past of an untranslated entry.
+    pub fn find_translation_gaps(&self) -> DotSet {
+        match self.role.is_archive() && self.has_provisional_boards() {
+            true => self.visible().difference(self.whole()),
+            false => DotSet::new(),
+        }
+    }
+
     /// The boards of an earlier release's store that translation may change.
     pub fn find_untranslated_boards(&self) -> BoardSet {
         let boards = self.boards().iter().filter(|(board, slots)| slots.may_need_translation(**board));
         boards.map(|(board, _)| *board).collect()
+    }
+
+    /// Marks the boards and the snapshots of an earlier release's store that translation may change.
+    pub(in crate::state) fn mark_untranslated_copies(&mut self) {
+        self.mark_defective(Defect::ProvisionalIds, &self.find_untranslated_boards());
+        for (&board, pieces) in self.snapshots.staged() {
+            if may_need_translation(board, pieces) {
+                self.replacements.mark_staged(board, Defect::ProvisionalIds);
+            }
+        }
+        for (&board, piece) in self.snapshots.retained() {
+            if piece.slots.may_need_translation(board) {
+                self.replacements.mark_retained(board, Some(Defect::ProvisionalIds));
+            }
+        }
     }
 
     /// The defect of `pieces`, which are those of `board` from `source`. A store that a full disk has kept from its upgrade
@@ -51,7 +79,10 @@ impl State {
         let (awaited, provisional) =
             (self.get_awaited_translations(), self.replacements.get_boards(Defect::ProvisionalIds));
         let missing = self.snapshots.list_staged_cuts(provisional).map(|cut| awaited.difference(cut));
-        let Some(dot) = missing.chain([awaited.clone()]).find_map(|dots| dots.last_dots().next()) else {
+        // The entries that no archive has yet are the last to reach a snapshot.
+        let unarchived = awaited.difference(self.archived());
+        let mut candidates = [unarchived].into_iter().chain(missing).chain([awaited.clone()]);
+        let Some(dot) = candidates.find_map(|dots| dots.last_dots().next()) else {
             return Default::default();
         };
         let later = DotRange { writer: dot.writer, first: dot.sequence, last: Dot::MAX_SEQUENCE };
