@@ -109,6 +109,8 @@ pub enum Delivery {
         /// Whether the peer has the report's profile.
         has_profile: bool,
     },
+    /// Alerts and acknowledgements. They depend on no other delivery, so a host may ingest them first.
+    Alerts(crate::AlertDelivery),
     /// A value that saves bytes in a later session; `None` removes the key.
     Cache(Vec<u8>, Option<Vec<u8>>),
     /// A session found these log entries damaged.

@@ -30,6 +30,9 @@ pub enum ReplicaError {
     /// An operation does not fit its item, or exceeds a limit.
     #[error(transparent)]
     Operation(#[from] OperationError),
+    /// An alert cannot be sent or acknowledged.
+    #[error(transparent)]
+    Alert(#[from] crate::AlertError),
     /// A field does not have the value that a [`Precondition`](crate::Precondition) expects.
     #[error("{0}")]
     PreconditionFailed(String),
@@ -63,6 +66,7 @@ impl ReplicaError {
             Self::BoardClosed(_) => "board_closed",
             Self::ConflictNotFound(_) => "not_found",
             Self::Operation(error) => error.code(),
+            Self::Alert(error) => error.code(),
             Self::PreconditionFailed(_) => "precondition_failed",
             Self::RequestCancelled(_) => "request_cancelled",
             Self::InvalidRequest(_) => "invalid_request",

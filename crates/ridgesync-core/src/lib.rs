@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod alerts;
 mod causality;
 pub mod codec;
 mod delivery;
@@ -23,6 +24,10 @@ mod tuning;
 mod types;
 mod view;
 
+pub use alerts::{
+    AlertCursor, AlertDelivery, AlertError, AlertId, AlertInfo, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH,
+    MirroredAlerts,
+};
 pub use delivery::{Delivery, Download};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use duplicates::RequestCopy;

@@ -84,7 +84,7 @@ fn open_session<A: Store, B: Store>(
 }
 
 /// Gives `input` to `session`, and returns all that it has to send.
-fn exchange_bytes<S: Store>(
+pub(crate) fn exchange_bytes<S: Store>(
     replica: &mut Replica<S>,
     session: &mut Session,
     input: &[u8],

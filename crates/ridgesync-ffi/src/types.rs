@@ -7,8 +7,8 @@ use ridgesync::history::HistoryCursor;
 use ridgesync::{CursorExpired, NodeStatus, SyncReport, WaitingCounts};
 use ridgesync_core::items::{Conflict, Operation, PendingTask, Value};
 use ridgesync_core::{
-    BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError, RequestOutcome,
-    Stamp, TransactionState,
+    AlertId, BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError,
+    RequestOutcome, Stamp, TransactionState,
 };
 
 /// Why a call failed. A failed call changes nothing, unless its code is `outcome_unknown`.
@@ -74,7 +74,7 @@ macro_rules! pass_as_hash_map {
 pub(crate) type TransactionId = Dot;
 pub(crate) type Count = usize;
 
-pass_as_text!(BoardId, TransactionId, Cursor, HistoryCursor);
+pass_as_text!(AlertId, BoardId, TransactionId, Cursor, HistoryCursor);
 pass_as_hash_map!(Fields: Value, FieldChanges: Option<Value>, Counters: i64);
 uniffi::custom_type!(DeviceId, u32, { remote, lower: |device| device.0, try_lift: |index| Ok(DeviceId(index)) });
 uniffi::custom_type!(Count, u64, { remote, lower: |count| count as u64, try_lift: |count| Ok(count.try_into()?) });
@@ -113,6 +113,7 @@ pub struct Precondition {
 pub enum RequestOutcome {
     Committed { id: TransactionId },
     BoardCreated { id: BoardId },
+    AlertSent { id: AlertId },
     Cancelled,
 }
 

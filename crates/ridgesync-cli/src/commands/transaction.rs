@@ -185,6 +185,7 @@ pub fn print_request_outcome(arguments: RequestArguments, client: &Client, outpu
         if arguments.cancel { Some(client.resolve_request(id)?) } else { client.find_request(id)? };
     output.print(&outcome, || match outcome {
         Some(RequestOutcome::Committed { id }) => format!("It saved transaction {id}."),
+        Some(RequestOutcome::AlertSent { id }) => format!("It sent alert {id}."),
         Some(RequestOutcome::BoardCreated { id }) => format!("It created board {id}."),
         Some(RequestOutcome::Cancelled) => "It is cancelled, and has written nothing.".to_owned(),
         None => "It has not taken effect so far. With --cancel, it never will.".to_owned(),

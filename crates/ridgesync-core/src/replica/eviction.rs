@@ -26,6 +26,7 @@ impl<S: Store> Replica<S> {
             let cutoff_s = wall_s.saturating_sub(CACHE_LIFETIME_S);
             replica.remove_cached_values(replica.cache_cutoff_s..cutoff_s)?;
             replica.cache_cutoff_s = cutoff_s;
+            replica.expire_alerts(now)?;
             replica.enforce_relay_budget()?;
             replica.make_room_for_history(wall_s)?;
             replica.limit_backlog(now)?;

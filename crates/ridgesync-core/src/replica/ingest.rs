@@ -147,6 +147,7 @@ impl<S: Store> Replica<S> {
             Delivery::ReportConfirmed { report, is_archive, has_profile } => {
                 self.confirm_report(&report, is_archive, has_profile)
             }
+            Delivery::Alerts(delivery) => self.ingest_alerts(delivery, now),
             Delivery::Cache(key, value) => self.store.put_value(Table::Baselines, &key, value.as_deref()),
             Delivery::Damaged(range) => {
                 self.damaged.push(range);

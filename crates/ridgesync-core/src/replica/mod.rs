@@ -1,6 +1,7 @@
 //! The single writer of one device's state.
 
 mod advance;
+mod alerts;
 mod backlog;
 mod births;
 mod board_updates;

@@ -25,6 +25,7 @@ impl<S: Store> Replica<S> {
     pub fn begin_recovery(&mut self, copy: &RecoveryState, now: Time) -> Result<(), StoreError> {
         self.ingest(Delivery::Notices(copy.notices.values().cloned().collect()), now)?;
         self.run_staged(|replica| {
+            replica.recover_alerts(&copy.alerts, now)?;
             replica.record(CustodyEvent::Pinned(
                 copy.pinned_dots.difference(replica.state.custody().pinned_dots()),
             ))?;

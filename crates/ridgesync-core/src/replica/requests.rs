@@ -7,7 +7,7 @@ use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::store::{Store, StoreError, Table};
 use crate::types::serialization::serialize;
-use crate::{BoardId, Dot, Entry, WriterId};
+use crate::{AlertId, BoardId, DeviceId, Dot, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -26,6 +26,11 @@ pub enum RequestOutcome {
         /// The board.
         id: BoardId,
     },
+    /// It sent an alert.
+    AlertSent {
+        /// The alert.
+        id: AlertId,
+    },
     /// It has written nothing, and is refused if it still arrives.
     Cancelled,
 }
@@ -36,17 +41,19 @@ impl RequestOutcome {
         let effect = match self {
             Self::Committed { id } => format!("committed transaction {id}"),
             Self::BoardCreated { id } => format!("created board {id}"),
+            Self::AlertSent { id } => format!("sent alert {id}"),
             Self::Cancelled => return ReplicaError::RequestCancelled(request_id.to_owned()),
         };
         ReplicaError::InvalidRequest(format!("request_id {request_id:?} has already {effect}"))
     }
 
-    /// A transaction is stored as its dot, a board as its id and the sequence number 0, and a cancellation as
-    /// no bytes.
+    /// A transaction is stored as its dot, a board as its id and the sequence number 0, an alert as its nonce, the
+    /// sequence number `u32::MAX` and its sender, and a cancellation as no bytes.
     fn to_bytes(self) -> Vec<u8> {
         match self {
             Self::Committed { id } => serialize(&id),
             Self::BoardCreated { id } => serialize(&(id.0, 0u32)),
+            Self::AlertSent { id } => serialize(&(id.get_nonce(), u32::MAX, id.sender())),
             Self::Cancelled => Vec::new(),
         }
     }
@@ -55,7 +62,11 @@ impl RequestOutcome {
         if bytes.is_empty() {
             return Ok(Self::Cancelled);
         }
-        Ok(match postcard::from_bytes(bytes)? {
+        let (numbers, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(match numbers {
+            (nonce, u32::MAX) => {
+                Self::AlertSent { id: AlertId::new(postcard::from_bytes::<DeviceId>(rest)?, nonce) }
+            }
             (board, 0) => Self::BoardCreated { id: BoardId(board) },
             (writer, sequence) => Self::Committed { id: Dot::new(WriterId(writer), sequence) },
         })
@@ -131,13 +142,24 @@ impl<S: Store> Replica<S> {
 
     /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
     pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device) {
-            if let Some(key) = entry.as_ref().request_hash().map(create_hash_key)
-                && self.store.get_value(Table::Requests, &key)?.is_none()
-            {
-                let outcome = RequestOutcome::Committed { id: entry.dot };
-                self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
+        let device = self.config.device;
+        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == device) {
+            if let Some(hash) = entry.as_ref().request_hash() {
+                self.index_request(hash, RequestOutcome::Committed { id: entry.dot })?;
             }
+        }
+        Ok(())
+    }
+
+    /// Records the `outcome` of a request of which only the `hash` is known, unless that has one.
+    pub(super) fn index_request(
+        &mut self,
+        hash: RequestHash,
+        outcome: RequestOutcome,
+    ) -> Result<(), StoreError> {
+        let key = create_hash_key(hash);
+        if self.store.get_value(Table::Requests, &key)?.is_none() {
+            self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
         }
         Ok(())
     }

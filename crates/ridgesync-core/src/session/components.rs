@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use super::alerts::AlertExchange;
 use super::announce::{
     Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, ReportExchange, receive_neighbors,
 };
@@ -44,6 +45,7 @@ pub(super) struct Components {
     pub channel: Channel,
     pub peer: Peer,
     opening: Opening,
+    alerts: AlertExchange,
     notices: NoticeExchange,
     pub crew: CrewRole,
     fetch: Fetch,
@@ -75,11 +77,12 @@ pub(super) struct Components {
 }
 
 impl Components {
-    pub fn new(channel: Channel, opening: Opening, reassembly: Reassembly) -> Self {
+    pub fn new(channel: Channel, opening: Opening, reassembly: Reassembly, alerts: AlertExchange) -> Self {
         Self {
             channel,
             peer: Peer::default(),
             opening,
+            alerts,
             notices: NoticeExchange::default(),
             crew: CrewRole::default(),
             fetch: Fetch::default(),
@@ -135,12 +138,14 @@ impl Components {
                 channel.link.record_class(is_uplink);
                 self.opening.remember_class(is_uplink, inputs, channel);
             }
+            Message::Alerts(message) => self.alerts.receive_message(message, inputs, channel)?,
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
             Message::NoticeSummary(summary) => self.notices.receive_summary(summary)?,
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
+                self.alerts.repeat_scopes();
                 (self.fetch, self.serve, self.announce, self.gossip, channel.sent_dots, channel.bounds) =
                     Default::default();
                 (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
@@ -225,6 +230,7 @@ impl Components {
                 });
                 peer.unconfirmed_claim_number = Some(number);
             }
+            Message::AlertScope(statement) => self.alerts.receive_scope(statement, inputs, peer, channel)?,
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
             Message::RelayPaused(is_paused) => peer.is_relay_paused = is_paused,
@@ -328,7 +334,9 @@ impl Components {
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
         inputs.hub.lock_scheduler().is_gateway = inputs.state.role().is_gateway();
         self.offered_boards.get_or_insert_with(|| inputs.state.directory().unshared_boards().clone());
-        if !self.notices.poll_notices(inputs, peer, channel) {
+        if self.alerts.poll_records(&self.serve, inputs, peer, channel)
+            || !self.notices.poll_notices(inputs, peer, channel)
+        {
             return Ok(());
         }
         let due_news = peer.delayed_news_ms.take_if(|due_ms| !channel.wait_until(*due_ms, inputs.now));
@@ -343,6 +351,7 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
+            self.alerts.poll_own_scope(inputs, channel);
             if may_fetch && !channel.lifecycle.is_serving_only() && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));
@@ -350,6 +359,7 @@ impl Components {
             if !self.send_requests(inputs)? {
                 return Ok(());
             }
+            self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
             self.poll_directory(inputs)?;
@@ -529,6 +539,7 @@ impl Components {
         }
         let is_synced = self.fetch.is_synced(inputs, &self.peer)
             && self.reports.is_settled(inputs)
+            && self.alerts.is_settled(inputs)
             && self.movers.is_settled();
         channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
         if is_synced

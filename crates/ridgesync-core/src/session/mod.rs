@@ -3,6 +3,7 @@
 //! [`Session`] only routes messages to its components, and polls them: `opening` agrees on the first sets, `fetch`
 //! makes requests, `serve` answers the peer's, and `announce` keeps the peer informed while the link lasts.
 
+mod alerts;
 mod announce;
 mod bounds;
 mod channel;
@@ -31,6 +32,7 @@ mod work;
 
 use std::sync::Arc;
 
+use self::alerts::AlertExchange;
 use self::channel::{Channel, Inputs};
 use self::chunks::Reassembly;
 pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
@@ -88,11 +90,10 @@ impl Session {
             Arc::new(WireCodec),
         );
         let reassembly = Reassembly::load(context.store, config.peer, state.role().is_archive());
-        let opening = Opening::start(
-            &create_inputs(&config, &hub, context),
-            &reassembly.list_partial_frames(),
-            &mut channel,
-        );
+        let inputs = create_inputs(&config, &hub, context);
+        let alerts = AlertExchange::new(&inputs);
+        let opening =
+            Opening::start(&inputs, &reassembly.list_partial_frames(), alerts.get_positions(), &mut channel);
         if !state.role().is_archive() {
             let SessionConfig { peer, is_peer_archive, .. } = config;
             let link = LinkState {
@@ -104,7 +105,7 @@ impl Session {
             };
             hub.lock_scheduler().insert_link(hub.id, link, now_ms);
         }
-        let components = Components::new(channel, opening, reassembly);
+        let components = Components::new(channel, opening, reassembly, alerts);
         Self { config, hub, components, input: Vec::new() }
     }
 
@@ -133,7 +134,7 @@ impl Session {
     }
 
     /// Continues after an ingest that failed on a full disk, so that this device's entries still leave it. The session asks
-    /// for nothing more, delivers only damage, and fails with [`StoreError::Full`] once the peer has all that it asked for,
+    /// for nothing more, delivers only damage and alerts, and fails with [`StoreError::Full`] once the peer has all that it asked for,
     /// or has stopped asking.
     pub fn serve_only(&mut self) {
         self.components.channel.lifecycle.apply_event(LifecycleEvent::DiskFull);
@@ -266,7 +267,8 @@ impl Session {
     pub fn take_deliveries(&mut self) -> Vec<Delivery> {
         let mut deliveries = std::mem::take(&mut self.components.channel.deliveries);
         deliveries.retain(|delivery| {
-            !self.components.channel.lifecycle.is_serving_only() || matches!(delivery, Delivery::Damaged(_))
+            !self.components.channel.lifecycle.is_serving_only()
+                || matches!(delivery, Delivery::Damaged(_) | Delivery::Alerts(_))
         });
         deliveries
     }

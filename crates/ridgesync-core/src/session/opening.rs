@@ -1,5 +1,6 @@
 //! The start of a session: `Hello`, and the agreement on the first sets.
 
+use super::alerts::AlertPositions;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::link::MAX_CAMP_ROUND_TRIP_MS;
@@ -33,7 +34,12 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    pub fn start(inputs: &Inputs<'_>, partial_frames: &[(u64, u32)], channel: &mut Channel) -> Self {
+    pub fn start(
+        inputs: &Inputs<'_>,
+        partial_frames: &[(u64, u32)],
+        alert_positions: Option<AlertPositions>,
+        channel: &mut Channel,
+    ) -> Self {
         let Inputs { state, config, now, .. } = *inputs;
         channel.clocks.record_sent(now);
         channel.send(Message::Hello(Hello {
@@ -44,6 +50,7 @@ impl Opening {
             notice_digest: compute_notice_digest(state),
             partial_frame: partial_frames.first().copied(),
             time_s: now.wall_s,
+            alert_positions,
         }));
         partial_frames
             .iter()

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 /// The classes of what a link carries, the most urgent first. `serve::scheduler` says what each class gets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
-    /// Reserved for short records that have no causal past.
+    /// Alerts. They have no causal past, so `alerts` sends them outside the streams.
     Alert,
     /// Entries that a device shows, or will show on arrival.
     Active,

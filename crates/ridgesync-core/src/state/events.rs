@@ -43,6 +43,7 @@ define_event! {
     Freshness(FreshnessEvent),
     Persistence(PersistenceEvent),
     Upgrade(UpgradeEvent),
+    Alert(crate::alerts::AlertEvent),
 }
 
 impl Event {
@@ -100,6 +101,7 @@ impl State {
             Event::Freshness(event) => event.apply(self),
             Event::Persistence(event) => event.apply(self)?,
             Event::Upgrade(event) => event.apply(self),
+            Event::Alert(event) => self.alerts.apply_event(event),
         }
         if changes_cut || change.is_some() {
             self.update_void_copies();

@@ -110,6 +110,7 @@ impl From<StateImage> for State {
             freshness: Freshness::from_image(&image),
             persistence: Persistence::from_image(&image),
             replacements: image.replacements,
+            alerts: Default::default(),
         }
     }
 }

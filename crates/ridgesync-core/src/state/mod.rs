@@ -88,6 +88,7 @@ pub use self::transfers::StateTransfer;
 pub(crate) use self::transfers::{TransferEvent, Transfers};
 pub(crate) use self::upgrade::UpgradeEvent;
 pub(crate) use self::visibility::{LoadedStep, PreparedBoards, UnlistedGap, Visibility, VisibilityEvent};
+use crate::alerts::AlertLog;
 use crate::items::{BoardMap, BoardState};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet, ReplicaError, Tuning};
 
@@ -114,6 +115,7 @@ pub(crate) struct State {
     directory: Directory,
     freshness: Freshness,
     persistence: Persistence,
+    alerts: AlertLog,
 }
 
 /// What the [`ReplicaConfig`](crate::ReplicaConfig) of this run fixes.
@@ -147,6 +149,7 @@ impl State {
         directory: &Directory,
         freshness: &Freshness,
         persistence: &Persistence,
+        alerts: &AlertLog,
     }
 
     /// Each active board shows exactly the slices of the entries in this cut.

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::alerts::AlertLog;
 use crate::{BoardId, BoardSet, DotRange, DotSet, Notice, SignedNotice};
 
 /// What a tablet keeps of a board. The variant order is part of the disk format.
@@ -40,6 +41,8 @@ pub enum RecoveryRecord {
     Membership(BoardId, Membership),
     /// An archive's entries that this device must not evict.
     Pinned(DotRange),
+    /// Alerts and acknowledgements.
+    Alerts(crate::MirroredAlerts),
 }
 
 /// The part of a replica's state that its entries do not determine, collected from [`RecoveryRecord`]s.
@@ -57,6 +60,7 @@ pub struct RecoveryState {
     pub(crate) retained: BoardSet,
     pub(crate) absent: BoardSet,
     pub(crate) pinned_dots: DotSet,
+    pub(crate) alerts: AlertLog,
 }
 
 impl RecoveryState {
@@ -75,6 +79,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
     fn from_iter<I: IntoIterator<Item = RecoveryRecord>>(records: I) -> Self {
         let (mut notices, mut names) = (OrdMap::new(), OrdMap::<BoardId, Arc<str>>::new());
         let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
+        let mut alerts = AlertLog::default();
         for record in records {
             match record {
                 RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice.clone(), signed)),
@@ -84,6 +89,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
                 }
                 RecoveryRecord::Membership(board, membership) => drop(memberships.insert(board, membership)),
                 RecoveryRecord::Pinned(range) => pinned.push(range),
+                RecoveryRecord::Alerts(mirrored) => alerts.insert_mirrored(mirrored),
             }
         }
         let select_boards = |membership| {
@@ -99,6 +105,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
             retained: select_boards(Membership::Retained),
             absent: select_boards(Membership::Absent),
             pinned_dots: pinned.into_iter().collect(),
+            alerts,
         }
     }
 }
@@ -110,6 +117,7 @@ impl State {
             names: self.directory.names().clone(),
             directory: self.directory.boards().clone(),
             pinned_dots: self.custody.pinned_dots().clone(),
+            alerts: self.alerts.clone(),
             ..RecoveryState::default()
         };
         if !self.role.is_archive() {
@@ -136,7 +144,11 @@ impl State {
             && [self.active(), self.joining(), self.hidden()]
                 == [previous.active(), previous.joining(), previous.hidden()]
             && self.custody.pinned_dots() == previous.custody.pinned_dots();
-        if is_unchanged { Vec::new() } else { self.list_recovery_records(&previous.collect_recovery_state()) }
+        if is_unchanged {
+            self.list_alert_records(&previous.alerts)
+        } else {
+            self.list_recovery_records(&previous.collect_recovery_state())
+        }
     }
 
     /// The records that bring `copy` to this state.
@@ -159,6 +171,11 @@ impl State {
             records.extend(boards.iter().map(|board| RecoveryRecord::Membership(board, membership)));
         }
         records.extend(state.pinned_dots.difference(&copy.pinned_dots).ranges().map(RecoveryRecord::Pinned));
+        records.extend(self.list_alert_records(&copy.alerts));
         records
+    }
+
+    fn list_alert_records(&self, copy: &AlertLog) -> Vec<RecoveryRecord> {
+        self.alerts.list_mirrored_records(copy, self.device).into_iter().map(RecoveryRecord::Alerts).collect()
     }
 }

@@ -37,6 +37,11 @@ impl State {
         self.visibility.publish_boards(boards);
     }
 
+    /// See [`AlertLog::read_clock`](crate::alerts::AlertLog::read_clock).
+    pub fn read_alert_clock(&mut self, now: crate::Time) -> u64 {
+        self.alerts.read_clock(now.monotonic_ms)
+    }
+
     /// Replaces parts of this state by equal parts of `other`.
     pub fn share_memory(&mut self, other: &Self) {
         self.directory.share_names(&other.directory);

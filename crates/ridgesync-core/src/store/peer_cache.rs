@@ -43,11 +43,13 @@ pub(crate) enum CacheKey {
     CarriedPartialFrame(DeviceId),
     /// On an archive, the latest runs that have written to this store.
     Runs,
+    /// How far this device has followed the peer's log of alerts.
+    AlertProgress(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 8] {
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 9] {
         [
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
@@ -57,6 +59,7 @@ impl CacheKey {
             Self::JoinRequestCursor(peer),
             Self::CutUploadCount(peer),
             Self::CarriedPartialFrame(peer),
+            Self::AlertProgress(peer),
         ]
     }
 

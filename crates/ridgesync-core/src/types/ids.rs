@@ -15,6 +15,12 @@ pub struct ParseIdError {
     form: &'static str,
 }
 
+impl ParseIdError {
+    pub(crate) fn new(text: &str, kind: &'static str, form: &'static str) -> Self {
+        Self { text: text.to_owned(), kind, form }
+    }
+}
+
 /// The index of a device in the fleet's register, at most [`DeviceId::MAX`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeviceId(pub u32);
@@ -229,5 +235,7 @@ macro_rules! serialize_as_text {
         }
     )*};
 }
+
+pub(crate) use serialize_as_text;
 
 serialize_as_text!(Dot, BoardId);

@@ -1,6 +1,7 @@
 //! Directed cases of the protocol, played as complete meetings in memory.
 
 mod acceptances;
+mod alerts;
 mod board_mirrors;
 mod budgets;
 mod clocks;

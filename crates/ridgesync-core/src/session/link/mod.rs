@@ -163,7 +163,7 @@ impl Link {
     }
 
     /// Whether the link is an uplink, if that is declared or measured.
-    fn get_known_class(&self) -> Option<bool> {
+    pub fn get_known_class(&self) -> Option<bool> {
         match self.declared {
             DeclaredClass::None => self.measured,
             declared => Some(declared == DeclaredClass::Metered),
@@ -207,6 +207,10 @@ impl Link {
 
     pub fn get_urgent_window_bytes(&self) -> u64 {
         self.window.get_urgent_window_bytes(self.is_uplink())
+    }
+
+    pub fn get_catch_up_window_bytes(&self) -> u64 {
+        self.window.get_catch_up_window_bytes(self.is_uplink())
     }
 
     /// The probe of an idle uplink that is not declared.

@@ -12,6 +12,10 @@ const TARGET_QUEUE_DELAY_MS: u64 = 300;
 /// Urgent responses may wait this long, or for a round trip. With one more frame, it is what a new edit waits behind them.
 const URGENT_QUEUE_DELAY_MS: u64 = 1_500;
 
+/// A first catch-up that is alone may wait this long, or for three round trips, which spans the repair of a lost packet. With
+/// one more frame, it is what an alert waits behind it.
+const CATCH_UP_QUEUE_DELAY_MS: u64 = 2_500;
+
 /// A delivery rate counts for this long, which spans the recovery from a lost packet.
 const RATE_LIFETIME_MS: u64 = 10_000;
 
@@ -22,12 +26,14 @@ const INITIAL_LOCAL_WINDOW_BYTES: u64 = 64 << 10;
 
 /// The first urgent window is that of a link of 20 kB/s with a round trip of 500 ms.
 const INITIAL_URGENT_WINDOW_BYTES: u64 = 40_000;
+const INITIAL_CATCH_UP_WINDOW_BYTES: u64 = 60_000;
 
 #[derive(Debug)]
 pub struct Window {
     /// The window of relay data.
     pub window_bytes: u64,
     urgent_window_bytes: u64,
+    catch_up_window_bytes: u64,
     /// The sum of the acknowledged bytes of all samples.
     sampled_bytes: u64,
     /// The times and values of the recent delivery rates that no later one exceeds, in bytes per second.
@@ -50,6 +56,7 @@ impl Window {
         Self {
             window_bytes,
             urgent_window_bytes: INITIAL_URGENT_WINDOW_BYTES,
+            catch_up_window_bytes: INITIAL_CATCH_UP_WINDOW_BYTES,
             sampled_bytes: 0,
             peak_rates: VecDeque::new(),
         }
@@ -60,16 +67,26 @@ impl Window {
         self.urgent_window_bytes.clamp(min_bytes.max(self.window_bytes), MAX_WINDOW_BYTES)
     }
 
+    pub fn get_catch_up_window_bytes(&self, is_uplink: bool) -> u64 {
+        self.catch_up_window_bytes.clamp(self.get_urgent_window_bytes(is_uplink), MAX_WINDOW_BYTES)
+    }
+
     pub fn record_sample(&mut self, sample: &Sample, is_uplink: bool, now_ms: u64) {
         let round_trip_ms = sample.min_round_trip_ms;
         let target_delay_ms = round_trip_ms + TARGET_QUEUE_DELAY_MS.max(round_trip_ms / 2);
         let peak_rate = self.record_rate(sample.unacked_bytes * 1_000 / sample.delay_ms.max(1), now_ms);
         self.sampled_bytes += sample.acked_bytes;
         // The first writes of a flight understate the rate.
-        let min_bytes =
-            if self.sampled_bytes < INITIAL_URGENT_WINDOW_BYTES { INITIAL_URGENT_WINDOW_BYTES } else { 0 };
-        self.urgent_window_bytes =
-            min_bytes.max(peak_rate * (round_trip_ms + URGENT_QUEUE_DELAY_MS.max(round_trip_ms)) / 1_000);
+        let size_window = |initial_bytes: u64, queue_delay_ms: u64| {
+            let min_bytes = if self.sampled_bytes < initial_bytes { initial_bytes } else { 0 };
+            min_bytes.max(peak_rate * (round_trip_ms + queue_delay_ms) / 1_000)
+        };
+        (self.urgent_window_bytes, self.catch_up_window_bytes) = (
+            size_window(INITIAL_URGENT_WINDOW_BYTES, URGENT_QUEUE_DELAY_MS.max(round_trip_ms)),
+            // Its acknowledgements are far apart, so a window that shrank at once would idle the link until the next.
+            size_window(INITIAL_CATCH_UP_WINDOW_BYTES, CATCH_UP_QUEUE_DELAY_MS.max(3 * round_trip_ms))
+                .max(self.catch_up_window_bytes.saturating_sub(sample.acked_bytes / 2)),
+        );
         let window_bytes = if is_uplink {
             peak_rate * target_delay_ms / 1_000
         } else if sample.delay_ms <= target_delay_ms {

@@ -114,7 +114,7 @@ impl LinkScheduler {
 
     /// The unacknowledged bytes from which on `stream` waits.
     fn get_window_bytes(&self, stream: Stream, link: &Link) -> Option<u64> {
-        // A window idles the link while TCP repairs a loss. Nothing needs to overtake a first catch-up that is alone.
+        // A window idles the link while TCP repairs a loss. Only an alert needs to overtake a first catch-up that is alone.
         let is_lone_catch_up = matches!(stream, ACTIVE | CREW_BOARDS)
             && !self.has_completed(stream)
             && !self.downloads.has_data
@@ -123,7 +123,7 @@ impl LinkScheduler {
             link.get_urgent_window_bytes() + if self.is_duplex() { DUPLEX_EXTRA_BYTES } else { 0 };
         match stream.get_priority() {
             Priority::Alert => None,
-            Priority::Active if is_lone_catch_up => None,
+            Priority::Active if is_lone_catch_up => Some(link.get_catch_up_window_bytes()),
             Priority::Active | Priority::Join => Some(urgent_bytes),
             Priority::Undelivered if self.share_bytes.is_some() => Some(urgent_bytes),
             Priority::Undelivered | Priority::Relay | Priority::Attachment => {

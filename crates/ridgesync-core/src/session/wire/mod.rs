@@ -8,6 +8,7 @@ use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
+use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use super::link::DeclaredClass;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
@@ -27,7 +28,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 37;
+const MESSAGE_KIND_COUNT: u64 = 39;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -120,6 +121,10 @@ pub(super) enum Message {
     ClockSet {
         time_s: u64,
     },
+    /// Needs no base.
+    Alerts(AlertMessage),
+    /// The boards whose alerts the sender takes.
+    AlertScope(ScopeStatement),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -135,6 +140,8 @@ pub(super) struct Hello {
     pub partial_frame: Option<(u64, u32)>,
     /// The sender's wall clock, in Unix seconds.
     pub time_s: u64,
+    /// How far the sender has followed the receiver's log of alerts.
+    pub alert_positions: Option<AlertPositions>,
 }
 
 /// A set in a message. On the wire it is an id in the session's set tables.
@@ -536,6 +543,9 @@ impl Message {
             }
             Self::Report(Report { profile: Some(profile), .. }) => {
                 visitor.visit_boards(&mut profile.reference)
+            }
+            Self::AlertScope(ScopeStatement { scope: StatedScope::Boards(boards), .. }) => {
+                visitor.visit_boards(boards)
             }
             Self::RefillRequest(request) => visitor.visit_dots(&mut request.dots),
             Self::Request(_, request) => request.visit_sets(visitor),

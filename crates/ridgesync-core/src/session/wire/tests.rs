@@ -2,6 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::items::BoardUpdate;
+use crate::session::alerts::{Checkpoint, Tier};
 use crate::state::{Label, NameOrigin};
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
@@ -23,6 +24,7 @@ fn list_messages() -> Vec<Message> {
         request(Request::CatchUp(CatchUp { scope: refer(1), from: refer(2), covered: refer(3), purpose }))
     };
     let respond = |response| Message::Response(Stream(2), response);
+    let positions = AlertPositions { run: [1; 4], express: 7, tiers: [6, 5] };
     vec![
         Message::Hello(Hello {
             relay: true,
@@ -198,6 +200,21 @@ fn list_messages() -> Vec<Message> {
         respond(Response::SlotHashes),
         Message::StampFloor { offset_s: -2, counter: 1 },
         Message::ClockSet { time_s: 8 },
+        Message::Hello(Hello { alert_positions: Some(positions), ..Hello::default() }),
+        Message::Alerts(AlertMessage::Records(bytes())),
+        Message::Alerts(AlertMessage::Checkpoint(Checkpoint {
+            positions,
+            restarts: [(1, true), (0, false)],
+        })),
+        Message::Alerts(AlertMessage::Stored(2)),
+        Message::Alerts(AlertMessage::ScopeRequest(Tier::Carried)),
+        Message::Alerts(AlertMessage::Reset),
+        Message::AlertScope(ScopeStatement {
+            tier: Tier::Own,
+            scope: StatedScope::Boards(refer(1)),
+            restart_count: 2,
+            earlier: Some((3, bytes())),
+        }),
     ]
 }
 

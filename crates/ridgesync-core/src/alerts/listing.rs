@@ -1,0 +1,148 @@
+//! The alerts that a device's users see.
+
+use serde::{Deserialize, Serialize};
+
+use super::{AlertId, AlertLog, LogPosition, Thread};
+use crate::state::State;
+use crate::{BoardId, BoardSet, DeviceId, Scope, View};
+
+/// An alert that was sent on this device, or names one of its active or joining boards.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertInfo {
+    /// The fleet-unique id.
+    pub id: AlertId,
+    /// The boards whose holders get it, ascending.
+    pub boards: Vec<BoardId>,
+    /// Plain text.
+    pub text: String,
+    /// The name of the sender.
+    pub device_name: String,
+    /// The sender's clock, in Unix seconds. It can be wrong.
+    pub sent_at_s: u64,
+    /// The names of the devices whose acknowledgements have arrived, sorted.
+    pub acknowledged_by: Vec<String>,
+    /// Whether this device has sent it.
+    pub is_own: bool,
+    /// Whether this device has acknowledged it.
+    pub is_acknowledged: bool,
+    /// Whether an archive is known to store it.
+    pub is_archived: bool,
+    /// Whether the sender has been revoked, before or after it sent the alert.
+    pub is_sender_revoked: bool,
+}
+
+/// Names the alerts of one [`View`], without keeping its state in memory. The default precedes all alerts.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct AlertCursor {
+    end: LogPosition,
+    scope: Option<Scope>,
+    revoked_devices: Vec<DeviceId>,
+}
+
+impl View {
+    /// The alerts that were sent here or name an active or joining board. Each follows all that its sender had listed,
+    /// and they are otherwise in the order of `sent_at_s`.
+    pub fn list_alerts(&self) -> Vec<AlertInfo> {
+        self.find_alerts(false, usize::MAX).0
+    }
+
+    /// The last `limit` of [`View::list_alerts`], and the number of all. With `is_unacknowledged`, it leaves out those that
+    /// this device has sent or acknowledged.
+    pub fn find_alerts(&self, is_unacknowledged: bool, limit: usize) -> (Vec<AlertInfo>, usize) {
+        let (state, scope) = (&self.0, self.0.get_listed_alert_scope());
+        let is_seen = |thread: &Thread| {
+            thread.id().sender() == state.device() || thread.find_record(Some(state.device())).is_some()
+        };
+        let threads = state.alerts().list_threads(0);
+        let threads = sort_threads(threads.filter(|thread| {
+            state.is_alert_listed(thread, &scope) && !(is_unacknowledged && is_seen(thread))
+        }));
+        let latest = &threads[threads.len().saturating_sub(limit)..];
+        (latest.iter().filter_map(|thread| self.describe_alert(thread)).collect(), threads.len())
+    }
+
+    /// Those of [`View::list_alerts`] that are new or may have changed since `cursor`, which it advances.
+    pub fn list_changed_alerts(&self, cursor: &mut AlertCursor) -> Vec<AlertInfo> {
+        let (state, log, scope) = (&self.0, self.0.alerts(), self.0.get_listed_alert_scope());
+        let revoked_devices = self.list_revoked_devices();
+        let next = AlertCursor { end: log.get_end(), scope: Some(scope.clone()), revoked_devices };
+        let previous = std::mem::replace(cursor, next);
+        let position = if log.has_prefix(previous.end) { previous.end.position } else { 0 };
+        let has_changed = |thread: &Thread| {
+            let sender = thread.id().sender();
+            !thread.list_records(position).is_empty()
+                || previous.scope.as_ref().is_none_or(|scope| !state.is_alert_listed(thread, scope))
+                || self.is_revoked(sender) && !previous.revoked_devices.contains(&sender)
+        };
+        let is_same_filter =
+            (&previous.scope, &previous.revoked_devices) == (&cursor.scope, &cursor.revoked_devices);
+        let threads = log.list_threads(if is_same_filter { position } else { 0 });
+        let threads = sort_threads(
+            threads.filter(|thread| state.is_alert_listed(thread, &scope) && has_changed(thread)),
+        );
+        threads.into_iter().filter_map(|thread| self.describe_alert(thread)).collect()
+    }
+
+    /// Changes whenever an alert or an acknowledgement arrives, on any board.
+    pub fn get_alert_version(&self) -> u32 {
+        self.0.alerts().get_end().position
+    }
+
+    fn list_revoked_devices(&self) -> Vec<DeviceId> {
+        let get_device = |signed: &crate::SignedNotice| match signed.notice {
+            crate::Notice::Revocation { device } => Some(device),
+            _ => None,
+        };
+        self.notices().filter_map(get_device).collect()
+    }
+
+    fn describe_alert(&self, thread: &Thread) -> Option<AlertInfo> {
+        let (log, content, sender) = (self.0.alerts(), thread.content()?, thread.id().sender());
+        let acknowledgers = thread.list_records(0).iter().filter_map(|record| record.acknowledger);
+        let mut acknowledged_by: Vec<_> = acknowledgers.map(|device| describe_device(log, device)).collect();
+        acknowledged_by.sort_unstable();
+        Some(AlertInfo {
+            id: thread.id(),
+            boards: content.boards.iter().collect(),
+            text: content.text.to_string(),
+            device_name: describe_device(log, sender),
+            sent_at_s: content.sent_at_s,
+            acknowledged_by,
+            is_own: sender == self.0.device(),
+            is_acknowledged: thread.find_record(Some(self.0.device())).is_some(),
+            is_archived: thread.find_record(None)?.archive.is_some(),
+            is_sender_revoked: self.is_revoked(sender),
+        })
+    }
+}
+
+impl State {
+    /// The boards whose alerts this device needs for itself, or as a gateway for its tablets.
+    pub fn get_own_alert_scope(&self) -> Scope {
+        match self.role().is_archive() {
+            true => Scope::Except(BoardSet::default()),
+            false => Scope::Only(self.active().union(self.joining())),
+        }
+    }
+
+    /// The boards whose alerts its users see.
+    pub fn get_listed_alert_scope(&self) -> Scope {
+        self.get_own_alert_scope().difference(&Scope::Only(self.hidden().clone()))
+    }
+
+    /// `scope` is a result of [`State::get_listed_alert_scope`].
+    pub fn is_alert_listed(&self, thread: &Thread, scope: &Scope) -> bool {
+        thread.content().is_some() && (thread.id().sender() == self.device() || thread.is_in_scope(scope))
+    }
+}
+
+fn sort_threads<'a>(threads: impl Iterator<Item = &'a Thread>) -> Vec<&'a Thread> {
+    let mut threads = Vec::from_iter(threads);
+    threads.sort_by_key(|thread| (thread.content().map(|content| content.get_rank()), thread.id()));
+    threads
+}
+
+/// Only a batch that did not fit on a full disk can leave a device without its name.
+fn describe_device(log: &AlertLog, device: DeviceId) -> String {
+    log.get_name(device).map_or_else(|| format!("device {}", device.0), |name| name.to_string())
+}

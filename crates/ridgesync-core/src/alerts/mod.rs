@@ -1,0 +1,101 @@
+//! Alerts: short immutable records outside the causal order, and their acknowledgements. See `docs/internals/alerts.md`.
+//!
+//! An alert and its acknowledgements form a *thread*, and each of them is a *record*. Devices merge records as a set.
+//! Nothing here reads or changes a board, and no wall clock decides what is kept or sent.
+
+mod batch;
+mod eviction;
+mod id;
+mod listing;
+mod log;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::batch::{AlertBatch, BatchBuilder, RecordKey};
+pub(crate) use self::eviction::Capacity;
+pub use self::id::AlertId;
+pub use self::listing::{AlertCursor, AlertInfo};
+pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Record, Thread};
+pub use self::recovery::MirroredAlerts;
+use crate::{BoardSet, DeviceId};
+
+/// The longest text of an alert, in bytes.
+pub const MAX_ALERT_TEXT_LENGTH: usize = 1_024;
+
+/// The most boards of an alert.
+pub const MAX_ALERT_BOARD_COUNT: usize = 1_024;
+
+/// A device may send this many alerts at once, and then one per [`SEND_INTERVAL_S`].
+pub(crate) const MAX_BURST_COUNT: u64 = 1_000;
+pub(crate) const SEND_INTERVAL_S: u64 = 5;
+
+/// The most alerts of a tablet that no archive has. It evicts none of them.
+pub(crate) const MAX_UNARCHIVED_COUNT: usize = 2_048;
+
+/// What the sender has written. Of two with one id, which a retry on a restored disk causes, the lesser counts.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Content {
+    pub sent_at_s: u64,
+    /// Added to `sent_at_s`, it orders the alert after all that its sender has listed.
+    pub rank_offset: u64,
+    pub request_hash: Option<u64>,
+    pub boards: BoardSet,
+    pub text: Arc<str>,
+}
+
+impl Content {
+    pub fn get_rank(&self) -> u64 {
+        self.sent_at_s.saturating_add(self.rank_offset)
+    }
+
+    fn get_version(&self) -> (u64, u64) {
+        (self.sent_at_s, self.rank_offset)
+    }
+}
+
+/// What a session has learned about alerts.
+#[derive(Clone, Debug)]
+pub struct AlertDelivery(pub(crate) AlertNews);
+
+#[derive(Clone, Debug)]
+pub(crate) enum AlertNews {
+    Records(AlertBatch),
+    /// This archive has lost a part of its log.
+    ArchiveReset(DeviceId),
+}
+
+/// Why a replica refuses to send or to acknowledge an alert.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum AlertError {
+    /// The device does not list the alert.
+    #[error("alert {0} is not on this device's boards, and was not sent here")]
+    NotFound(AlertId),
+    /// The device has sent too many alerts in a short time.
+    #[error(
+        "the alert rate exceeds the limit of {MAX_BURST_COUNT} at once and then one per {SEND_INTERVAL_S} s: retry in {retry_after_s} s"
+    )]
+    RateExceeded {
+        /// The time until the next alert is accepted.
+        retry_after_s: u64,
+    },
+    /// No peer would accept a session with the device.
+    #[error("this device is revoked, so no alert can leave it")]
+    DeviceRevoked,
+}
+
+impl AlertError {
+    /// The error code of the HTTP API.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::NotFound(_) => "not_found",
+            Self::RateExceeded { .. } => "limit_exceeded",
+            Self::DeviceRevoked => "device_revoked",
+        }
+    }
+}

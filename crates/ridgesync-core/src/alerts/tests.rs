@@ -1,0 +1,129 @@
+use proptest::prelude::*;
+
+use super::batch::ThreadPart;
+use super::*;
+use crate::{BoardId, Scope};
+
+const OWN_DEVICE: DeviceId = DeviceId(0);
+
+fn create_alert(sender: u32, nonce: u64, board: u64) -> (AlertId, AlertBatch) {
+    let (id, boards) = (AlertId::new(DeviceId(sender), nonce), [BoardId(board)].into_iter().collect());
+    let content =
+        Content { sent_at_s: nonce, rank_offset: 0, request_hash: None, boards, text: "text".into() };
+    (id, AlertBatch::from_alert(id, content, "sender"))
+}
+
+fn merge_batch(log: &mut AlertLog, batch: AlertBatch, run: u8, clock_s: u64) {
+    let change = AlertChange::Merged(log.select_news(batch));
+    log.apply_event(AlertEvent { run: [run; 4], clock_s, change });
+}
+
+#[test]
+fn an_id_has_one_text_form() {
+    let id = AlertId::new(DeviceId(0x12), 0xffff_0000_0000_00ab);
+    assert_eq!((id.to_string(), "0000120000000000ab".parse()), ("0000120000000000ab".to_owned(), Ok(id)));
+    assert!(
+        ["", "12", "+000120000000000ab", "0000120000000000abc"]
+            .iter()
+            .all(|text| text.parse::<AlertId>().is_err())
+    );
+}
+
+#[test]
+fn a_restored_log_lacks_the_positions_that_it_has_lost() {
+    let mut log = AlertLog::default();
+    merge_batch(&mut log, create_alert(1, 1, 1).1, 1, 0);
+    let (mut restored, kept) = (log.clone(), log.get_end());
+    merge_batch(&mut log, create_alert(1, 2, 1).1, 1, 0);
+    (3..6).for_each(|nonce| merge_batch(&mut restored, create_alert(1, nonce, 1).1, 2, 0));
+    assert!(restored.has_prefix(kept) && !restored.has_prefix(log.get_end()));
+}
+
+#[test]
+fn an_acknowledgement_that_precedes_its_alert_gets_a_later_position() {
+    let (mut log, (id, alert)) = (AlertLog::default(), create_alert(1, 1, 1));
+    merge_batch(&mut log, AlertBatch::from_ack(id, DeviceId(2), "crew"), 1, 0);
+    let position = log.get_end().position;
+    merge_batch(&mut log, alert, 1, 0);
+    assert_eq!((log.get_thread(id).unwrap().list_records(position).len(), log.count_records()), (2, 2));
+}
+
+#[test]
+fn eviction_takes_relayed_threads_first_and_the_last_copies_last() {
+    let mut log = AlertLog::default();
+    // In the order of eviction: sender, board, and whether an archive has it.
+    let threads = [(1, 2, true), (1, 2, false), (1, 1, true), (0, 2, false)];
+    let mut expected = Vec::new();
+    for (index, (sender, board, is_archived)) in threads.into_iter().enumerate().rev() {
+        let (id, alert) = create_alert(sender, index as u64, board);
+        merge_batch(
+            &mut log,
+            if is_archived { alert.mark_archived(DeviceId(9)) } else { alert },
+            1,
+            9 - index as u64,
+        );
+        expected.insert(0, (id, index >= 2));
+    }
+    let own_scope = Scope::Only([BoardId(1)].into_iter().collect());
+    assert_eq!(
+        log.list_excess(Capacity { thread_count: 0, record_count: 99 }, OWN_DEVICE, &own_scope),
+        expected
+    );
+    assert_eq!(
+        log.list_excess(Capacity { thread_count: 99, record_count: 3 }, OWN_DEVICE, &own_scope),
+        expected[..2]
+    );
+}
+
+#[test]
+fn the_second_copy_returns_what_no_peer_may_have_and_no_expired_alert() {
+    let (mut log, mut copy) = (AlertLog::default(), AlertLog::default());
+    let mut mirror_batch = |batch, clock_s| {
+        let previous = log.clone();
+        merge_batch(&mut log, batch, 1, clock_s);
+        log.list_mirrored_records(&previous, OWN_DEVICE)
+            .into_iter()
+            .for_each(|record| copy.insert_mirrored(record));
+    };
+    mirror_batch(create_alert(1, 1, 1).1, 0);
+    let alerts = [0, 1].map(|sender| create_alert(sender, 2, 1));
+    for (id, alert) in alerts.clone() {
+        mirror_batch(alert, 86_400);
+        [0, 2]
+            .into_iter()
+            .for_each(|device| mirror_batch(AlertBatch::from_ack(id, DeviceId(device), "crew"), 86_400));
+    }
+    mirror_batch(AlertBatch::default(), 30 * 86_400);
+    assert_eq!(log.list_mirrored_records(&copy, OWN_DEVICE), []);
+    let mut recovered = AlertLog::default();
+    copy.list_recovered_batches(&recovered.clone())
+        .into_iter()
+        .for_each(|batch| merge_batch(&mut recovered, batch, 2, 0));
+    let threads = recovered.list_threads(0).map(|thread| (thread.id(), thread.list_records(0).len()));
+    assert_eq!(Vec::from_iter(threads), [(alerts[0].0, 3), (alerts[1].0, 2)]);
+    assert!(recovered.list_threads(0).all(|thread| recovered.get_age_s(thread) == 29 * 86_400));
+}
+
+#[test]
+fn a_batch_above_a_limit_is_refused() {
+    let (id, mut batch) = create_alert(1, 1, 1);
+    let text = "x".repeat(MAX_ALERT_TEXT_LENGTH + 1).into();
+    let content =
+        Content { sent_at_s: 0, rank_offset: 0, request_hash: None, boards: BoardSet::default(), text };
+    assert!(AlertBatch::decode(&batch.encode()).is_ok());
+    batch.threads.push(ThreadPart { id, age_s: 0, alert: Some((content.into(), None)), acks: Vec::new() });
+    assert!(AlertBatch::decode(&batch.encode()).is_err());
+    assert!(AlertBatch::decode(&AlertBatch::from_ack(id, OWN_DEVICE, &"x".repeat(257)).encode()).is_err());
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_batch_is_refused_or_merged_without_a_panic(index in 0..80usize, byte: u8) {
+        let (id, mut batch) = create_alert(1, 1, 1);
+        batch.threads.extend([2, 3].map(|device| AlertBatch::from_ack(id, DeviceId(device), "").threads.remove(0)));
+        let (mut bytes, mut log) = (batch.encode(), AlertLog::default());
+        bytes.iter_mut().skip(index).take(1).for_each(|damaged| *damaged = byte);
+        AlertBatch::decode(&bytes).into_iter().for_each(|batch| merge_batch(&mut log, batch, 1, 0));
+        prop_assert_eq!(log.count_records(), log.list_threads(0).map(|thread| thread.list_records(0).len()).sum::<usize>());
+    }
+}

@@ -1,0 +1,67 @@
+//! The messages about alerts. They are part of the frozen wire format.
+
+use serde::{Deserialize, Serialize};
+
+use crate::BoardSet;
+use crate::session::wire::SetRef;
+
+/// A part of the sender's log that the receiver follows with a position and a scope of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tier {
+    /// The threads on the receiver's boards and those that it has sent. An archive needs all records that it may lack.
+    Own,
+    /// The unarchived records, and the recent threads on the boards that it relays.
+    Carried,
+}
+
+/// How far a device has followed its peer's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AlertPositions {
+    /// A run of that log which has all of the positions.
+    pub run: [u8; 4],
+    /// The records up to here have had their chance to travel out of order.
+    pub express: u32,
+    /// For each [`Tier`], the records up to here have all arrived.
+    pub tiers: [u32; 2],
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AlertMessage {
+    /// An encoded [`AlertBatch`](crate::alerts::AlertBatch).
+    Records(#[serde(with = "serde_bytes")] Vec<u8>),
+    Checkpoint(Checkpoint),
+    /// The sender has stored this many further `Records`.
+    Stored(u32),
+    /// The sender has records that it sends only if they are in the receiver's scope.
+    ScopeRequest(Tier),
+    /// The sender's log lacks the positions in the receiver's `Hello`, so it sends from its start.
+    Reset,
+}
+
+/// The positions that the receiver has reached once it has stored the preceding `Records`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub positions: AlertPositions,
+    /// For each tier, the [`ScopeStatement::restart_count`] for which its position holds, and whether that position has
+    /// reached the end that the log had at the restart.
+    pub restarts: [(u32, bool); 2],
+}
+
+/// The boards of a tier.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ScopeStatement {
+    pub tier: Tier,
+    pub scope: StatedScope,
+    /// Counts the times that the scope has grown in this session. Each makes the tier start at position 0 again.
+    pub restart_count: u32,
+    /// A position up to which the sender has the records on a part of the scope, and that part, coded against the scope.
+    pub earlier: Option<(u32, Vec<u8>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StatedScope {
+    /// The sender takes no records of the tier for now.
+    Paused,
+    All,
+    Boards(SetRef<BoardSet>),
+}

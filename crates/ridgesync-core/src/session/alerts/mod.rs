@@ -1,0 +1,122 @@
+//! Exchanges alerts and their acknowledgements, before all else. See `docs/internals/alerts.md`.
+//!
+//! Each side follows the other's log. The `receiver` remembers how far it has come, and the `sender` continues from there.
+
+mod messages;
+mod receiver;
+mod selection;
+mod sender;
+
+pub(super) use self::messages::*;
+use self::receiver::Receiver;
+use self::sender::Sender;
+use super::channel::{Channel, Inputs, Peer};
+use super::config::SessionError;
+use super::fetch::CrewRole;
+use super::serve::Serve;
+use super::wire::Message;
+use crate::alerts::{AlertBatch, AlertDelivery, AlertNews};
+use crate::{DecodeError, Delivery};
+
+/// Until a link is measured, a longer round trip makes it count as scarce.
+const MAX_LOCAL_ROUND_TRIP_MS: u64 = 200;
+
+pub(super) struct AlertExchange {
+    receiver: Receiver,
+    sender: Sender,
+}
+
+impl AlertExchange {
+    pub fn new(inputs: &Inputs<'_>) -> Self {
+        Self { receiver: Receiver::load(inputs), sender: Sender::default() }
+    }
+
+    /// For this side's `Hello`.
+    pub fn get_positions(&self) -> Option<AlertPositions> {
+        self.receiver.get_positions()
+    }
+
+    pub fn receive_message(
+        &mut self,
+        message: AlertMessage,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        match message {
+            AlertMessage::Records(bytes) => {
+                let batch = AlertBatch::decode(&bytes)?;
+                self.sender.record_received(&batch, inputs);
+                self.receiver.count_batch();
+                deliver_news(AlertNews::Records(batch), channel);
+            }
+            AlertMessage::Checkpoint(checkpoint) => self.receiver.receive_checkpoint(checkpoint),
+            AlertMessage::Stored(batch_count) => {
+                self.sender.receive_confirmation(batch_count, inputs, channel)?
+            }
+            AlertMessage::ScopeRequest(tier) => self.receiver.receive_scope_request(tier),
+            AlertMessage::Reset => {
+                self.receiver.forget_positions();
+                if inputs.config.is_peer_archive && !inputs.state.role().is_archive() {
+                    deliver_news(AlertNews::ArchiveReset(inputs.config.peer), channel);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn receive_scope(
+        &mut self,
+        statement: ScopeStatement,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<(), DecodeError> {
+        self.sender.receive_scope(statement, inputs, peer, channel)
+    }
+
+    /// The peer has ignored all that followed `Base`.
+    pub fn repeat_scopes(&mut self) {
+        self.receiver.repeat_scopes();
+    }
+
+    /// Returns whether it has sent records. The link should then start on them before the session computes anything else.
+    pub fn poll_records(
+        &mut self,
+        serve: &Serve,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> bool {
+        self.receiver.confirm_batches(inputs, channel);
+        self.sender.poll_records(serve, inputs, peer, channel)
+    }
+
+    /// Names this side's own boards, if the peer needs them. The set tables must have started.
+    pub fn poll_own_scope(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        self.receiver.poll_scope(Tier::Own, false, inputs, channel);
+    }
+
+    /// The same for the boards that it carries, unless a crew mate downloads those.
+    pub fn poll_carried_scope(&mut self, crew: &CrewRole, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let is_paused = !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link);
+        self.receiver.poll_scope(Tier::Carried, is_paused, inputs, channel);
+    }
+
+    /// Whether the meeting may end.
+    pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
+        self.receiver.is_settled() && self.sender.is_settled(inputs)
+    }
+}
+
+/// Whether the link carries only the records that its receiver has a use for.
+fn is_scarce(inputs: &Inputs<'_>, channel: &Channel) -> bool {
+    channel.link.get_known_class().unwrap_or(inputs.config.round_trip_ms > MAX_LOCAL_ROUND_TRIP_MS)
+}
+
+fn send_message(message: AlertMessage, channel: &mut Channel) {
+    channel.send(Message::Alerts(message));
+}
+
+fn deliver_news(news: AlertNews, channel: &mut Channel) {
+    channel.deliveries.push(Delivery::Alerts(AlertDelivery(news)));
+}

@@ -1,0 +1,229 @@
+//! Who gets an alert, over which paths, and at which cost.
+
+use ridgesync_core::{AlertCursor, MemoryStore, RequestOutcome, SessionConfig};
+
+use super::{ARCHIVE, CREW, SENDER};
+use crate::fleet::Fleet;
+use crate::links::Network;
+
+#[test]
+fn only_the_holders_and_the_sender_list_an_alert_with_the_same_acknowledgements() {
+    let mut fleet = Fleet::new(&["*", "AB", "A", "B", "Z"]);
+    let id = fleet.send_alert(SENDER, "AB", "Evacuate");
+    fleet.change_replica_set(SENDER, "", "AB");
+    fleet.meet_all();
+    [CREW, 3, CREW].into_iter().for_each(|device| fleet.acknowledge_alert(device, id));
+    fleet.meet_all();
+    for device in [ARCHIVE, SENDER, CREW, 3] {
+        let [alert] = &fleet.list_alerts(device)[..] else { panic!("device {device} lists another number") };
+        assert_eq!((alert.id, &*alert.text, &*alert.device_name), (id, "Evacuate", "d1"));
+        assert_eq!((alert.boards.len(), alert.sent_at_s), (2, fleet.now.wall_s));
+        assert_eq!(alert.acknowledged_by, ["d2", "d3"]);
+        assert_eq!((alert.is_own, alert.is_acknowledged), (device == SENDER, device >= CREW));
+        assert!(alert.is_archived);
+    }
+    assert_eq!(fleet.list_alerts(4), []);
+    assert_eq!(fleet.replicas[4].acknowledge_alert(id, "d4", fleet.now).unwrap_err().code(), "not_found");
+}
+
+#[test]
+fn an_alert_and_its_acknowledgement_cross_relays_that_have_none_of_its_boards() {
+    for is_satellite in [false, true] {
+        for relay_boards in [&["Z"][..], &[""], &["*"], &["Z", "*", ""], &["", "Z", "Z", "*", "Z"]] {
+            let mut network = Network::for_alerts(&["*", "A", "A"]);
+            let relays = relay_boards.iter().map(|boards| network.fleet.add_device(boards));
+            let chain = Vec::from_iter([SENDER].into_iter().chain(relays).chain([CREW]));
+            let meet = |network: &mut Network, [first, second]: [usize; 2]| match is_satellite {
+                true => _ = network.meet_by_satellite([first, second]),
+                false => _ = network.fleet.run_meeting(second, first, true),
+            };
+            let id = network.fleet.send_alert(SENDER, "A", "Evacuate");
+            chain.array_windows().for_each(|pair| meet(&mut network, *pair));
+            network.fleet.acknowledge_alert(CREW, id);
+            chain.array_windows().rev().for_each(|pair| meet(&mut network, *pair));
+            assert_eq!(network.fleet.get_acknowledgers(SENDER, id).unwrap(), "d2", "{relay_boards:?}");
+        }
+    }
+}
+
+#[test]
+fn a_later_joiner_gets_an_alert_that_its_peer_had_withheld() {
+    for relay in [false, true] {
+        let mut network = Network { relay, ..Network::for_alerts(&["*", "ABC"]) };
+        let joiner = network.fleet.add_device("C");
+        let id = network.fleet.send_alert(SENDER, "A", "Evacuate");
+        network.fleet.acknowledge_alert(SENDER, id);
+        network.fleet.send_many_alerts(SENDER, "C", 60);
+        network.fleet.send_many_alerts(SENDER, "B", 60);
+        network.fleet.run_meeting(SENDER, ARCHIVE, false);
+        network.fleet.run_clocks(5 * 86_400);
+        network.meet_by_satellite([joiner, ARCHIVE]);
+        assert_eq!(network.fleet.list_alerts(joiner).len(), 60);
+        network.fleet.change_replica_set(joiner, "A", "");
+        let (byte_count, _) = network.meet_by_satellite([joiner, ARCHIVE]);
+        assert_eq!(network.fleet.get_acknowledgers(joiner, id).unwrap(), "d1");
+        assert!(byte_count < 1_500, "the join has repeated other alerts: {byte_count} B");
+    }
+}
+
+#[test]
+fn a_join_in_a_live_session_brings_the_alerts_of_its_board() {
+    let mut network = Network { relay: false, ..Network::for_alerts(&["*", "AB", "B"]) };
+    let id = network.fleet.send_alert(SENDER, "A", "Evacuate");
+    network.fleet.run_meeting(SENDER, ARCHIVE, false);
+    network.dial_by_satellite([CREW, ARCHIVE]);
+    network.run_for(10_000);
+    assert_eq!(network.fleet.replicas[CREW].view().get_alert_version(), 0);
+    network.fleet.change_replica_set(CREW, "A", "");
+    network.run_for(1_000);
+    assert!(network.fleet.find_alert(CREW, id).is_some());
+}
+
+#[test]
+fn a_relay_downloads_the_alerts_of_its_neighbors_and_a_courier_all() {
+    for (relay_boards, is_courier) in [("Z", false), ("", false), ("Z", true)] {
+        let mut network = Network::for_alerts(&["*", "AB", "A"]);
+        let (relay, stranger) = (network.fleet.add_device(relay_boards), network.fleet.add_device("B"));
+        network.fleet.run_meeting(relay, CREW, true);
+        ["A", "B"].into_iter().for_each(|board| _ = network.fleet.send_many_alerts(SENDER, board, 100));
+        // The relay has heard of the sender's boards from the crew.
+        network.fleet.change_replica_set(SENDER, "", "B");
+        network.fleet.run_meeting(SENDER, ARCHIVE, false);
+        network.configure = match is_courier {
+            true => |config| SessionConfig { is_courier: true, ..config },
+            false => |config| config,
+        };
+        network.dial_by_satellite([relay, ARCHIVE]);
+        network.complete_meetings();
+        [CREW, stranger].into_iter().for_each(|device| _ = network.fleet.run_meeting(device, relay, false));
+        assert_eq!(network.fleet.list_alerts(CREW).len(), 100, "{relay_boards:?}");
+        assert!(!is_courier || network.fleet.list_alerts(stranger).len() == 100);
+    }
+}
+
+#[test]
+fn a_meeting_without_a_new_alert_takes_a_few_more_bytes_and_no_more_time() {
+    for relay in [false, true] {
+        let [(plain_bytes, plain_ms), (byte_count, duration_ms)] = [0, 50].map(|alert_count| {
+            let mut network = Network { relay, ..Network::for_alerts(&["*", "AB"]) };
+            let tablet = network.fleet.add_device("A");
+            let ids = network.fleet.send_many_alerts(SENDER, "A", alert_count);
+            network.fleet.send_many_alerts(SENDER, "B", alert_count);
+            network.fleet.run_meeting(SENDER, ARCHIVE, false);
+            network.meet_by_satellite([tablet, ARCHIVE]);
+            ids.into_iter().for_each(|id| network.fleet.acknowledge_alert(tablet, id));
+            (0..2).for_each(|_| _ = network.meet_by_satellite([tablet, ARCHIVE]));
+            network.meet_by_satellite([tablet, ARCHIVE])
+        });
+        assert!(byte_count <= plain_bytes + 32, "{byte_count} B instead of {plain_bytes} B");
+        assert_eq!(duration_ms, plain_ms);
+    }
+}
+
+#[test]
+fn other_crews_alerts_cross_an_uplink_only_within_a_budget() {
+    for (relay, max_byte_count) in [(false, 1_000), (true, 2_500)] {
+        let mut network = Network { relay, ..Network::for_alerts(&["*", "AB"]) };
+        let (tablet, mate) = (network.fleet.add_device("A"), network.fleet.add_device("B"));
+        network.meet_by_satellite([tablet, ARCHIVE]);
+        network.fleet.send_many_alerts(SENDER, "B", 500);
+        network.fleet.run_meeting(SENDER, ARCHIVE, false);
+        let (download_bytes, _) = network.meet_by_satellite([tablet, ARCHIVE]);
+        network.dial_by_satellite([tablet, ARCHIVE]);
+        for _ in 0..100 {
+            network.fleet.send_many_alerts(ARCHIVE, "B", 1);
+            network.run_for(500);
+        }
+        let live_bytes = network.complete_meetings()[0].byte_count;
+        // What the tablet gets on Wi-Fi does not return to the archive.
+        network.fleet.run_meeting(mate, ARCHIVE, false);
+        network.fleet.run_meeting(tablet, mate, true);
+        network.relay = false;
+        let (upload_bytes, _) = network.meet_by_satellite([tablet, ARCHIVE]);
+        for byte_count in [download_bytes, live_bytes, upload_bytes] {
+            assert!(byte_count < max_byte_count, "{download_bytes} B, {live_bytes} B, {upload_bytes} B");
+        }
+    }
+}
+
+#[test]
+fn a_backlog_of_alerts_resumes_after_each_cut() {
+    for [sender, receiver] in [[ARCHIVE, CREW], [CREW, ARCHIVE]] {
+        let mut network = Network::for_alerts(&["*", "A", "A"]);
+        network.fleet.send_many_alerts(sender, "A", 400);
+        // They take 52 kB.
+        (0..9).for_each(|_| network.interrupt_meeting([CREW, ARCHIVE], 12_000));
+        assert_eq!(network.fleet.list_alerts(receiver).len(), 400, "sender {sender}");
+    }
+}
+
+#[test]
+fn a_restored_disk_reuses_no_id_and_a_retry_on_it_sends_no_second_alert() {
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    let backup = fleet.replicas[SENDER].store().clone();
+    let retried = fleet.try_send_alert(SENDER, "A", "first", Some("1")).unwrap();
+    let returned = fleet.try_send_alert(SENDER, "A", "second", Some("2")).unwrap();
+    let lost = fleet.send_alert(SENDER, "A", "third");
+    fleet.meet_all();
+    fleet.replicas[SENDER] = fleet.open_replica(SENDER, false, backup);
+    fleet.pass_time(60);
+    assert_eq!(fleet.try_send_alert(SENDER, "A", "first", Some("1")).unwrap(), retried);
+    assert_ne!(fleet.send_alert(SENDER, "A", "third"), lost);
+    fleet.meet_all();
+    assert_eq!(fleet.try_send_alert(SENDER, "A", "edited", Some("2")).unwrap(), returned);
+    assert_eq!(
+        fleet.replicas[SENDER].resolve_request("2").unwrap(),
+        RequestOutcome::AlertSent { id: returned }
+    );
+    for device in [ARCHIVE, SENDER, CREW] {
+        assert_eq!(fleet.list_alert_texts(device), ["first", "second", "third", "third"], "device {device}");
+        assert_eq!(fleet.find_alert(device, retried).unwrap().sent_at_s, fleet.now.wall_s - 60);
+    }
+}
+
+#[test]
+fn an_archive_that_has_lost_its_disk_gets_alerts_and_acknowledgements_back() {
+    let mut network = Network::for_alerts(&["*", "A", "A"]);
+    let id = network.fleet.send_alert(SENDER, "A", "Evacuate");
+    network.fleet.acknowledge_alert(SENDER, id);
+    [SENDER, CREW].into_iter().for_each(|device| _ = network.meet_by_satellite([device, ARCHIVE]));
+    network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, MemoryStore::new());
+    network.meet_by_satellite([CREW, ARCHIVE]);
+    assert_eq!(network.fleet.get_acknowledgers(ARCHIVE, id).unwrap(), "d1");
+}
+
+#[test]
+fn wrong_clocks_neither_drop_nor_reorder_alerts() {
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    let true_s = fleet.now.wall_s;
+    for (device, wall_s, text) in [(SENDER, 2 * true_s, "1"), (CREW, 0, "2"), (SENDER, true_s, "3")] {
+        fleet.now.wall_s = wall_s;
+        fleet.send_alert(device, "A", text);
+        for wall_s in [4 * true_s, 1] {
+            fleet.now.wall_s = wall_s;
+            fleet.run_clocks(3_600);
+        }
+        fleet.meet_all();
+    }
+    (0..3).for_each(|device| assert_eq!(fleet.list_alert_texts(device), ["1", "2", "3"]));
+}
+
+#[test]
+fn a_cursor_reports_arrivals_acknowledgements_joins_and_revocations_once() {
+    let (mut fleet, mut cursor) = (Fleet::new(&["*", "AB", "A"]), AlertCursor::default());
+    let [first, second] = ["A", "B"].map(|board| fleet.send_alert(SENDER, board, board));
+    let mut assert_changes = |fleet: &Fleet, expected: &[_]| {
+        let alerts = fleet.replicas[CREW].view().list_changed_alerts(&mut cursor);
+        assert_eq!(Vec::from_iter(alerts.iter().map(|alert| alert.id)), expected);
+    };
+    fleet.meet_all();
+    assert_changes(&fleet, &[first]);
+    fleet.add(CREW, "A");
+    assert_changes(&fleet, &[]);
+    fleet.change_replica_set(CREW, "B", "");
+    assert_changes(&fleet, &[second]);
+    fleet.acknowledge_alert(CREW, first);
+    assert_changes(&fleet, &[first]);
+    fleet.revoke_devices(CREW, [SENDER as u32]);
+    assert_changes(&fleet, &[first, second]);
+}
