@@ -24,8 +24,8 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, status, sync,
-    transaction, watch,
+    alert, board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, status,
+    sync, transaction, watch,
 };
 use crate::interchange::{export, import};
 
@@ -62,6 +62,8 @@ enum Command {
     Request(WithClient<transaction::RequestArguments>),
     /// Print each change to this device's boards as it happens
     Watch(WithClient<watch::WatchArguments>),
+    /// Send, list and acknowledge urgent messages
+    Alert(WithClient<alert::AlertArguments>),
     /// Exchange changes with another device once
     Sync(WithClient<sync::SyncArguments>),
     /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
@@ -126,6 +128,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Commit(arguments) => arguments.run(transaction::commit_file),
         Command::Request(arguments) => arguments.run(transaction::print_request_outcome),
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
+        Command::Alert(arguments) => arguments.run(alert::run_alert_command),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),

@@ -2,6 +2,7 @@
 //!
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 
+mod alerts;
 mod live_query;
 mod node;
 mod query;
@@ -10,6 +11,7 @@ mod types;
 
 use std::path::Path;
 
+pub use alerts::AlertSubscription;
 pub use live_query::*;
 pub use node::{Node, Subscription};
 pub use query::*;

@@ -32,6 +32,8 @@ pub(crate) struct PublishedState {
 /// Written by the writer thread, and read by everything else without waiting for it.
 pub(crate) struct Publisher {
     published: watch::Sender<PublishedState>,
+    /// [`View::get_alert_version`], for those that no other change concerns.
+    alert_version: watch::Sender<u32>,
     history: Mutex<ChangeHistory>,
 }
 
@@ -50,6 +52,7 @@ impl Publisher {
     pub(crate) fn new(published: PublishedState) -> Self {
         Self {
             history: Mutex::new(ChangeHistory::new(&published.view, 0)),
+            alert_version: watch::Sender::new(published.view.get_alert_version()),
             published: watch::Sender::new(published),
         }
     }
@@ -62,6 +65,10 @@ impl Publisher {
         self.published.subscribe()
     }
 
+    pub(crate) fn watch_alert_version(&self) -> watch::Receiver<u32> {
+        self.alert_version.subscribe()
+    }
+
     /// Sets the state to `published` and appends the `changes` that led to it as one step, so that the cursor of any
     /// published view is in the history.
     pub(crate) fn publish(&self, published: PublishedState, changes: Vec<Change>) {
@@ -71,7 +78,10 @@ impl Publisher {
         } else {
             *history = ChangeHistory::new(&published.view, history.get_end_index() + 1);
         }
+        let alert_version = published.view.get_alert_version();
         let _previous = self.published.send_replace(published);
+        self.alert_version
+            .send_if_modified(|version| std::mem::replace(version, alert_version) != alert_version);
         drop(history);
     }
 

@@ -36,7 +36,7 @@ pub use identity::{
 };
 pub use json::{check_exact_numbers, check_unique_keys};
 pub use net::raise_descriptor_limit;
-pub use node::Node;
+pub use node::{AlertSubscription, Node};
 pub use ridgesync_core as core;
 pub use status::{
     DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, TaskLocation,

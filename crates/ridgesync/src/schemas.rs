@@ -56,6 +56,8 @@ pub enum RequestOutcome {
     Committed { id: String },
     /// It created the board `id`.
     BoardCreated { id: String },
+    /// It sent the alert `id`.
+    AlertSent { id: String },
     /// It has written nothing, and is refused if it still arrives.
     Cancelled,
 }
@@ -186,4 +188,28 @@ pub struct PeerMeeting {
     is_archive: bool,
     /// Unix seconds.
     last_met_s: u64,
+}
+
+/// An alert that was sent on this device, or names one of its active or joining boards.
+#[derive(ToSchema)]
+pub struct Alert {
+    id: String,
+    /// The boards whose holders get it.
+    boards: Vec<String>,
+    /// Plain text.
+    text: String,
+    /// The name of the sender.
+    device_name: String,
+    /// The sender's clock, in Unix seconds. It can be wrong.
+    sent_at_s: u64,
+    /// The names of the devices whose acknowledgements have arrived, sorted.
+    acknowledged_by: Vec<String>,
+    /// Whether this device has sent it.
+    is_own: bool,
+    /// Whether this device has acknowledged it.
+    is_acknowledged: bool,
+    /// Whether an archive is known to store it.
+    is_archived: bool,
+    /// Whether the sender has been revoked, before or after it sent the alert.
+    is_sender_revoked: bool,
 }

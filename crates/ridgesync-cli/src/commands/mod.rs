@@ -1,5 +1,6 @@
 //! One module per command or group of commands.
 
+pub mod alert;
 pub mod board;
 pub mod compact;
 pub mod conflicts;

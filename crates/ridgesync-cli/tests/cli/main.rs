@@ -1,5 +1,6 @@
 //! Runs the `ridgesync` binary against real node processes on loopback.
 
+mod alert;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod call_faults;
 mod daily_work;

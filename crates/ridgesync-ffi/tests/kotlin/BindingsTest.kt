@@ -67,12 +67,22 @@ private fun checkLiveQuery(node: Node) {
     }
 }
 
+private fun checkAlert(node: Node) {
+    node.subscribeToAlerts().use { alerts ->
+        val id = node.sendAlert(listOf(node.createBoard("Ridge")), "Evacuate")
+        assertEquals("Evacuate", assertNotNull(alerts.waitForAlert(CHANGE_TIMEOUT_MS)).text)
+        node.acknowledgeAlert(id)
+        assertEquals(listOf("dispatcher"), node.listAlerts().single().acknowledgedBy)
+    }
+}
+
 fun main() {
     val directory = createTempDirectory("ridgesync").toFile()
     try {
         initFleet("$directory/fleet")
         startNode(directory.path, "dispatcher").use { dispatcher ->
             checkLiveQuery(dispatcher)
+            checkAlert(dispatcher)
             startNode(directory.path, "crew").use { crew -> checkMoveAndDraw(dispatcher, crew) }
         }
     } finally {

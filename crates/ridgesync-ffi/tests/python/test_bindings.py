@@ -279,6 +279,22 @@ class BindingsTest(unittest.TestCase):
         self.assertEqual((status.name, status.unforwarded_count), ("dispatcher", 33))
         self.assertEqual(json.loads(status.json)["active_board_count"], 2)
 
+    def test_an_alert_reaches_a_subscriber_and_its_acknowledgement_the_sender(self) -> None:
+        self.crew.change_replica_set(join=[self.tasks])
+        subscription = self.crew.subscribe_to_alerts()
+        self.assertIsNone(subscription.wait_for_alert(0))
+        alert_id = self.dispatcher.send_alert([self.tasks], "Evacuate", request_id="1")
+        self.assertEqual(self.dispatcher.send_alert([self.tasks], "Evacuate", request_id="1"), alert_id)
+        self.sync_nodes()
+        alert = subscription.wait_for_alert(CHANGE_TIMEOUT_MS)
+        self.assertEqual([alert], self.crew.list_alerts())
+        self.assertEqual(alert and (alert.id, alert.text, alert.device_name), (alert_id, "Evacuate", "dispatcher"))
+        self.crew.acknowledge_alert(alert_id)
+        self.sync_nodes()
+        self.assertEqual(self.dispatcher.list_alerts()[0].acknowledged_by, ["crew"])
+        self.assert_error("limit_exceeded", lambda: self.crew.send_alert([self.tasks], "x" * 1025))
+        self.assert_error("invalid_request", lambda: self.crew.acknowledge_alert("1"))
+
     def test_releasing_a_node_unlocks_its_data_directory(self) -> None:
         self.dispatcher.shutdown()
         node = Node(self.build_options("dispatcher"))

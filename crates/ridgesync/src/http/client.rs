@@ -1,5 +1,6 @@
 //! A typed, blocking client of the API.
 
+mod alerts;
 mod queries;
 
 use std::io::{self, BufRead, BufReader};

@@ -44,7 +44,7 @@ impl ApiError {
         match self.code {
             "invalid_request" => StatusCode::BAD_REQUEST,
             "unauthorized" => StatusCode::UNAUTHORIZED,
-            "forbidden_origin" => StatusCode::FORBIDDEN,
+            "forbidden_origin" | "device_revoked" => StatusCode::FORBIDDEN,
             "not_found" | "item_not_found" => StatusCode::NOT_FOUND,
             "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
             "board_not_replicated" | "board_joining" | "item_exists" | "wrong_item_kind" => {

@@ -3,6 +3,7 @@
 //! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] and [`query_types`] hold the JSON bodies.
 
 mod access;
+mod alerts;
 mod blocking;
 mod boards;
 mod cancellation;

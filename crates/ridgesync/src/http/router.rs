@@ -13,8 +13,8 @@ use super::error::ApiError;
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
-    access, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers, query,
-    read, transactions,
+    access, alerts, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers,
+    query, read, transactions,
 };
 
 #[derive(utoipa::OpenApi)]
@@ -83,6 +83,8 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(transactions::get_transaction_state))
         .routes(routes!(transactions::find_request))
         .routes(routes!(transactions::resolve_request))
+        .routes(routes!(alerts::send_alert, alerts::list_alerts))
+        .routes(routes!(alerts::acknowledge_alert))
         .routes(routes!(devices::list_devices))
         .routes(routes!(devices::list_holders))
         .routes(routes!(read::read_snapshot))

@@ -10,6 +10,7 @@ pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, T
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use super::alerts::{AlertList, AlertRequest, AlertResponse, AlertsQuery};
 pub use crate::conflicts::{Conflict, ConflictKind, ConflictList, ConflictsQuery};
 pub use crate::links::{LinkDay, LinkUsage};
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};

@@ -1,5 +1,6 @@
 //! The handle of a running device.
 
+mod alerts;
 mod boards;
 mod devices;
 mod dialer;
@@ -27,6 +28,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub use self::alerts::AlertSubscription;
 use self::dialer::JoinStep;
 use crate::changes::PublishedState;
 use crate::clock::Clock;

@@ -95,6 +95,7 @@ struct Driver<'a> {
     output: Output,
     published_states: watch::Receiver<PublishedState>,
     hub_versions: watch::Receiver<u64>,
+    alert_versions: watch::Receiver<u32>,
     /// The store that the session began on.
     generation: u64,
     /// Whether the session refuses relay data only because the disk was full when it began.
@@ -124,6 +125,7 @@ impl<'a> Driver<'a> {
             output,
             published_states,
             hub_versions: host.hub_version.subscribe(),
+            alert_versions: host.writer.publisher.watch_alert_version(),
             generation,
             is_relay_suspended: is_disk_full && handle.options.relay,
             is_discarding_uploads: false,
@@ -210,6 +212,7 @@ impl<'a> Driver<'a> {
                 () = sleep_until(silence_deadline) => {}
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update, if follows_updates => {}
+                _ = self.alert_versions.changed(), if !follows_updates => {}
                 permit = wait_for_permit, if postponed_work.is_some() => self.permit = Some(permit),
             }
             engine.record_idle_time(idle_start.elapsed());
@@ -247,7 +250,7 @@ impl<'a> Driver<'a> {
             }
         };
         let (mut engine, mut outcome) = self.call_session(engine, true).await?;
-        let has_delivered = !outcome.deliveries.is_empty();
+        let has_delivered = outcome.has_delivered;
         let mut upload_permit = None;
         let has_entries =
             |delivery: &Delivery| matches!(delivery, Delivery::Entries(_) | Delivery::NeededEntries(_));
@@ -279,9 +282,7 @@ impl<'a> Driver<'a> {
         }
         drop(upload_permit);
         if is_disk_full.into_inner() {
-            engine.serve_only();
-            self.is_discarding_uploads = self.published_states.borrow().view.is_archive();
-            outcome.progress.is_complete = false;
+            self.stop_storing(&mut engine, &mut outcome);
         }
         Ok((engine, outcome, has_delivered))
     }
@@ -327,6 +328,7 @@ impl<'a> Driver<'a> {
             None => next_permit.await,
         };
         self.hub_versions.mark_unchanged();
+        self.alert_versions.mark_unchanged();
         let published = self.published_states.borrow_and_update().clone();
         let peer = self.handle.peer.device;
         if published.view.is_revoked(peer) || self.host.writer.unsaved_revocations.contains(peer) {
@@ -350,7 +352,37 @@ impl<'a> Driver<'a> {
             drop(permit);
             (engine, outcome)
         });
-        task.await.ok_or_else(|| "the session panicked".into())
+        let (mut engine, mut outcome) = task.await.ok_or("the session panicked")?;
+        self.ingest_alerts(&mut engine, &mut outcome).await?;
+        Ok((engine, outcome))
+    }
+
+    /// Stores the alerts of `outcome` by themselves, so that they neither queue behind uploads nor fail with entries that do
+    /// not fit on the disk.
+    async fn ingest_alerts(&mut self, engine: &mut Engine, outcome: &mut CallOutcome) -> Result<(), String> {
+        let alerts = Vec::from_iter(
+            outcome.deliveries.extract_if(.., |delivery| matches!(delivery, Delivery::Alerts(_))),
+        );
+        if alerts.is_empty() {
+            return Ok(());
+        }
+        // The first failure on a full disk makes the writer free some space.
+        for _ in 0..2 {
+            let ingest = self.host.writer.ingest(alerts.clone(), Some(self.generation));
+            match wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), ingest).await {
+                Err(Error::Store(StoreError::Full)) => {}
+                result => return result.map_err(|error| error.to_string()),
+            }
+        }
+        self.stop_storing(engine, outcome);
+        Ok(())
+    }
+
+    /// Lets the session only serve, after a delivery that did not fit on the disk.
+    fn stop_storing(&mut self, engine: &mut Engine, outcome: &mut CallOutcome) {
+        engine.serve_only();
+        self.is_discarding_uploads = self.published_states.borrow().view.is_archive();
+        outcome.progress.is_complete = false;
     }
 
     /// Fails if nothing has arrived for the node's silence timeout. Returns when to check again.

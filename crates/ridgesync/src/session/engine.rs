@@ -36,6 +36,8 @@ pub(super) struct Engine {
 pub(super) struct CallOutcome {
     /// Must be durable before the session is polled again, also if `result` is an error.
     pub deliveries: Vec<Delivery>,
+    /// Whether the call has made any.
+    pub has_delivered: bool,
     /// Whether the session has nothing more to send.
     pub result: Result<bool, SessionError>,
     pub has_urgent_frames: bool,
@@ -160,6 +162,7 @@ impl Engine {
         self.host.publish_hub_version();
         let session = self.session.insert(session);
         CallOutcome {
+            has_delivered: !deliveries.is_empty(),
             deliveries,
             result,
             has_urgent_frames: session.has_urgent_frames(),

@@ -1,6 +1,7 @@
 //! Tests of the HTTP API against real nodes on loopback.
 
 mod access;
+mod alerts;
 mod board_updates;
 mod changes;
 mod devices;

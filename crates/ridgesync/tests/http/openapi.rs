@@ -82,8 +82,13 @@ fn every_operation_matches_its_description() {
         {"field": "count", "op": "ne", "value": null},
         {"field": "a", "op": "in", "value": [1, "1", true, null]},
     ]);
+    let alert = device.client.send_alert(&[board], "Wind shift", None).unwrap();
     let mut requests = vec![
         ("GET /v1/conflicts", Value::Null),
+        ("POST /v1/alerts", json!({"boards": [board], "text": "Evacuate", "request_id": "3"})),
+        ("POST /v1/requests/resolve", json!({"request_id": "3"})),
+        ("POST /v1/alerts/{id}/ack", Value::Null),
+        ("GET /v1/alerts?limit=5", Value::Null),
         ("POST /v1/boards", json!({"name": "A", "request_id": "2"})),
         ("POST /v1/requests/resolve", json!({"request_id": "2"})),
         ("PATCH /v1/replica-set", json!({"join": ["0000090000000001"]})),
@@ -134,6 +139,7 @@ fn every_operation_matches_its_description() {
         assert!(operation["responses"]["200"]["description"].is_string(), "OpenAPI 3.1 requires it: {name}");
         let request_line = template
             .replace("{board}", &board.to_string())
+            .replace("{id}/ack", &format!("{alert}/ack"))
             .replace("{id}", &transaction.to_string())
             .replace("{device}", "archive");
         if !body.is_null() {

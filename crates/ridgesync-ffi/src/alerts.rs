@@ -1,0 +1,85 @@
+//! Blocking wrappers for alerts.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ridgesync_core::{AlertId, AlertInfo, BoardId};
+use tokio::sync::Mutex;
+
+use crate::node::Node;
+use crate::types::RidgesyncError;
+
+/// An alert that was sent on this device, or names one of its active or joining boards.
+#[uniffi::remote(Record)]
+pub struct AlertInfo {
+    /// The fleet-unique id.
+    pub id: AlertId,
+    /// The boards whose holders get it.
+    pub boards: Vec<BoardId>,
+    /// Plain text.
+    pub text: String,
+    /// The name of the sender.
+    pub device_name: String,
+    /// The sender's clock, in Unix seconds. It can be wrong.
+    pub sent_at_s: u64,
+    /// The names of the devices whose acknowledgements have arrived, sorted.
+    pub acknowledged_by: Vec<String>,
+    /// Whether this device has sent it.
+    pub is_own: bool,
+    /// Whether this device has acknowledged it.
+    pub is_acknowledged: bool,
+    /// Whether an archive is known to store it.
+    pub is_archived: bool,
+    /// Whether the sender has been revoked, before or after it sent the alert.
+    pub is_sender_revoked: bool,
+}
+
+#[uniffi::export]
+impl Node {
+    /// Sends `text` to the holders of `boards`, before all other data, and returns after it is synced to disk. A repeated
+    /// `request_id` returns the first alert and writes nothing.
+    #[uniffi::method(default(request_id = None))]
+    pub fn send_alert(
+        &self,
+        boards: Vec<BoardId>,
+        text: String,
+        request_id: Option<String>,
+    ) -> Result<AlertId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.send_alert(boards, text, request_id))?)
+    }
+
+    /// Lists the alerts that were sent here or name an active or joining board, oldest first.
+    pub fn list_alerts(&self) -> Vec<AlertInfo> {
+        self.node.list_alerts()
+    }
+
+    /// Records that this device's user has seen the alert `id`.
+    pub fn acknowledge_alert(&self, id: AlertId) -> Result<(), RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.acknowledge_alert(id))?)
+    }
+
+    /// Follows the alerts, starting with those of `list_alerts`.
+    pub fn subscribe_to_alerts(self: Arc<Self>) -> AlertSubscription {
+        AlertSubscription { subscription: Mutex::new(self.node.subscribe_to_alerts()), node: self }
+    }
+}
+
+/// Returns each listed alert once, and again whenever it has changed.
+#[derive(uniffi::Object)]
+pub struct AlertSubscription {
+    subscription: Mutex<ridgesync::AlertSubscription>,
+    node: Arc<Node>,
+}
+
+#[uniffi::export]
+impl AlertSubscription {
+    /// Waits for the next new or changed alert, and returns null after `timeout_ms`. Fails with `shutting_down` after
+    /// the node has shut down.
+    pub fn wait_for_alert(&self, timeout_ms: u64) -> Result<Option<AlertInfo>, RidgesyncError> {
+        let result = self.node.runtime.block_on(async {
+            let receive_alert = async { self.subscription.lock().await.next_alert().await };
+            tokio::time::timeout(Duration::from_millis(timeout_ms), receive_alert).await
+        });
+        Ok(result.ok().map(|alert| alert.ok_or(ridgesync::Error::ShutDown)).transpose()?)
+    }
+}
