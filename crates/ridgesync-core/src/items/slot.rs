@@ -11,7 +11,7 @@ use super::encoding::{
 };
 use super::lost_moves::LostMoves;
 use super::value::to_str;
-use super::{Birth, Content, ItemKey, Location, Tallies};
+use super::{Birth, Content, ItemKey, Location, StampedField, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -216,6 +216,21 @@ impl Slot {
         !self.is_located()
             && has_task_values().unwrap_or(false)
             && self.parse().location().is_some_and(|key| key.board.is_none())
+    }
+
+    /// The fields of [`Slot::parse_shown`], tombstones included, without parsing the rest. It is `None` if the slot may
+    /// have counters or hidden values.
+    #[inline]
+    pub fn read_plain_fields(&self) -> Option<impl Iterator<Item = StampedField<'_>>> {
+        if self.0[0] & (IS_SUPPLY | MAY_HAVE_CONFLICT) != 0 {
+            return None;
+        }
+        let mut reader = Reader::new(&self.0);
+        let (_head, _incarnation) = (read_head(&mut reader).ok()?, reader.read_varint().ok()?);
+        let created = read_stamp(&mut reader, Stamp::ZERO).ok()?;
+        Some(
+            (0..reader.read_varint().ok()?).map_while(move |_| StampedField::read(created, &mut reader).ok()),
+        )
     }
 
     /// The tallies, without parsing the rest.

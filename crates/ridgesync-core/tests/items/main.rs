@@ -1,5 +1,6 @@
 //! Tests of `ridgesync_core::items` through its public interface.
 
+mod board_diffs;
 mod conflicts;
 mod expiry;
 mod formats;

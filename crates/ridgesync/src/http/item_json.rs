@@ -13,21 +13,30 @@ pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
 
 /// Appends `"fields":{..},"counters":{..}`.
 pub(super) fn write_values(output: &mut Vec<u8>, slot: &Slot) {
-    let slot = slot.parse_shown();
     output.extend_from_slice(br#""fields":{"#);
-    for field in slot.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
-        write_key(output, field.name);
-        match field.value {
-            ValueRef::Text(text) => write_text(output, text),
-            other => write_json(output, &other.to_value()),
-        }
+    if let Some(fields) = slot.read_plain_fields() {
+        fields.for_each(|field| write_field(output, field.name, field.value));
+        return output.extend_from_slice(br#"},"counters":{}"#);
     }
+    let slot = slot.parse_shown();
+    slot.content.fields.iter().for_each(|field| write_field(output, field.name, field.value));
     output.extend_from_slice(br#"},"counters":{"#);
     for counter in &slot.counters {
         write_key(output, counter.name);
         write_json(output, &counter.value());
     }
     output.push(b'}');
+}
+
+/// Appends nothing for a removed field.
+fn write_field(output: &mut Vec<u8>, name: &[u8], value: ValueRef<'_>) {
+    if value != ValueRef::Null {
+        write_key(output, name);
+        match value {
+            ValueRef::Text(text) => write_text(output, text),
+            other => write_json(output, &other.to_value()),
+        }
+    }
 }
 
 /// Appends `"key":` to an open object, after a comma unless it is the first key.
@@ -45,8 +54,10 @@ pub(super) fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)
 
 pub(super) fn write_text(output: &mut Vec<u8>, text: &[u8]) {
     // Most text needs no escapes. This test has no early exit, so it vectorizes.
-    let needs_escape = |byte: u8| !(b' '..0x80).contains(&byte) | (byte == b'"') | (byte == b'\\');
-    if text.iter().fold(false, |found, &byte| found | needs_escape(byte)) {
+    let needs_escape = |byte: u8| (byte < b' ') | (byte == b'"') | (byte == b'\\');
+    let (has_escape, bits) =
+        text.iter().fold((false, 0u8), |(found, bits), &byte| (found | needs_escape(byte), bits | byte));
+    if has_escape || (!bits.is_ascii() && str::from_utf8(text).is_err()) {
         return write_json(output, &*String::from_utf8_lossy(text));
     }
     output.push(b'"');

@@ -3,11 +3,11 @@
 use std::cmp::Ordering;
 use std::mem::discriminant;
 
-use ridgesync_core::items::{SlotData, Value, ValueRef};
+use ridgesync_core::items::{Slot, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::values::{ValueKey, find_count, find_field};
+use super::values::{ValueKey, find_values};
 use crate::text::Accents;
 
 /// Every integer below this magnitude is exact as an `f64`.
@@ -140,7 +140,7 @@ impl Predicate {
     }
 
     /// If a field and a counter have the name, one of them must satisfy the comparison, and for `ne` both.
-    pub fn is_satisfied_by(&self, data: &SlotData<'_>) -> bool {
+    pub fn is_satisfied_by(&self, slot: &Slot) -> bool {
         let is_in_range = |value| match self.op {
             Operator::Eq | Operator::Ne | Operator::In => self.has_operand(value),
             Operator::Lt => self.compare_with_bound(value).is_some_and(Ordering::is_lt),
@@ -148,7 +148,7 @@ impl Predicate {
             Operator::Gt => self.compare_with_bound(value).is_some_and(Ordering::is_gt),
             Operator::Ge => self.compare_with_bound(value).is_some_and(Ordering::is_ge),
         };
-        let is_found = match (find_field(data, &self.field), find_count(data, &self.field)) {
+        let is_found = match find_values(slot, &self.field) {
             (None, None) => self.has_absent_operand,
             (field, count) => field.into_iter().chain(count).any(is_in_range),
         };

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use ridgesync_core::items::{ItemKind, Slot, SlotData, ValueRef};
+use ridgesync_core::items::{ItemKind, Slot, ValueRef};
 
 use super::condition::Predicate;
 use super::values::{decode_text, list_counts, list_fields};
@@ -52,19 +52,16 @@ impl Selector {
     }
 
     fn matches_values(&mut self, slot: &Slot, missing_fields: &[String]) -> bool {
-        if self.predicates.is_empty() && self.search.is_empty() {
-            return true;
-        }
-        let data = slot.parse_shown();
         let may_hold = |predicate: &Predicate| {
-            missing_fields.iter().any(|name| name == predicate.field()) || predicate.is_satisfied_by(&data)
+            missing_fields.iter().any(|name| name == predicate.field()) || predicate.is_satisfied_by(slot)
         };
         self.predicates.iter().all(may_hold)
-            && (self.search.is_empty() || self.is_found(slot, &data, missing_fields))
+            && (self.search.is_empty() || self.is_found(slot, missing_fields))
     }
 
     /// Searches the id, the counts and the field values, except the outdated ones of `missing_fields`.
-    fn is_found(&mut self, slot: &Slot, data: &SlotData<'_>, missing_fields: &[String]) -> bool {
+    fn is_found(&mut self, slot: &Slot, missing_fields: &[String]) -> bool {
+        let data = &slot.parse_shown();
         let is_id_skipped = self.searched_generated_id.as_ref().is_some_and(|searched| {
             data.id.len() == GENERATED_ID_LENGTH
                 && data.id.iter().all(u8::is_ascii_hexdigit)

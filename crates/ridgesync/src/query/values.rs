@@ -16,14 +16,17 @@ pub(super) fn list_counts<'a>(data: &SlotData<'a>) -> impl Iterator<Item = (&'a 
     data.counters.iter().map(|counter| (counter.name, counter.value()))
 }
 
-pub(super) fn find_field<'a>(data: &SlotData<'a>, name: &str) -> Option<ValueRef<'a>> {
-    let field = data.content.fields.iter().find(|field| field.name == name.as_bytes())?;
-    Some(field.value).filter(|value| *value != ValueRef::Null)
-}
-
-pub(super) fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
-    let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
-    counter.map(|counter| ValueRef::Int(counter.value()))
+/// The field and the count that have `name`.
+#[inline]
+pub(super) fn find_values<'a>(slot: &'a Slot, name: &str) -> (Option<ValueRef<'a>>, Option<ValueRef<'a>>) {
+    if let Some(mut fields) = slot.read_plain_fields() {
+        let field = fields.find(|field| field.name == name.as_bytes());
+        return (field.map(|field| field.value).filter(|value| *value != ValueRef::Null), None);
+    }
+    let data = slot.parse_shown();
+    let field = list_fields(&data).find(|(other, _)| *other == name.as_bytes());
+    let count = list_counts(&data).find(|(other, _)| *other == name.as_bytes());
+    (field.map(|(_, value)| value), count.map(|(_, count)| ValueRef::Int(count)))
 }
 
 /// Text in a slot was validated when it entered the process.
@@ -75,9 +78,8 @@ pub(super) struct SortKey {
 
 impl SortKey {
     pub fn new(slot: &Slot, name: &str, is_descending: bool) -> Self {
-        let data = slot.parse_shown();
-        let value = find_count(&data, name).or_else(|| find_field(&data, name));
-        Self { value: value.and_then(ValueKey::for_order), is_descending }
+        let (field, count) = find_values(slot, name);
+        Self { value: count.or(field).and_then(ValueKey::for_order), is_descending }
     }
 
     pub fn compare(&self, other: &Self) -> Ordering {
