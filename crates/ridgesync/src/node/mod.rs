@@ -35,13 +35,12 @@ use crate::clock::Clock;
 use crate::history::HistoryIndex;
 use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
-use crate::query::QueryPermits;
 use crate::session::SessionHost;
 use crate::storage::DirectoryLock;
 use crate::writer::Writer;
 use crate::{
     CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, PeerFailure, Result, SessionStatus,
-    Subscription, SyncOptions, SyncReport, Totals, WaitingCounts,
+    Subscription, SyncOptions, SyncReport, Totals, WaitingCounts, query,
 };
 
 /// A running device. Clones share it, and it stops when the last is dropped.
@@ -60,7 +59,7 @@ struct NodeState {
     live_peers: Mutex<BTreeMap<String, LivePeer>>,
     commit_count: AtomicU64,
     history_index: Arc<HistoryIndex>,
-    query_permits: QueryPermits,
+    query_dispatcher: Arc<query::Dispatcher>,
     final_link_save: Once,
     _shutdown_guard: DropGuard,
 }
@@ -131,6 +130,8 @@ impl Node {
             );
         }
         network.spawn_task(shutdown.clone(), link_usage::save_link_usage(network.clone()));
+        let published_states = network.host.writer.publisher.watch_states();
+        let query_dispatcher = query::Dispatcher::new(published_states, Handle::current(), shutdown.clone());
         let node = Self(Arc::new(NodeState {
             info,
             data_directory: config.data_directory,
@@ -140,7 +141,7 @@ impl Node {
             live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
             history_index,
-            query_permits: QueryPermits::default(),
+            query_dispatcher,
             final_link_save: Once::new(),
             _shutdown_guard: shutdown.drop_guard(),
         }));

@@ -8,8 +8,6 @@ impl Node {
     /// Returns the result of `query` in the latest view, and the source of its updates. For one result alone, pass
     /// [`Node::view`] to [`find_rows`](crate::query::find_rows).
     pub async fn follow_query(&self, query: Query) -> Result<(QueryResult, LiveQuery)> {
-        let (network, published_states) = (&self.0.network, self.writer().publisher.watch_states());
-        let host = (network.runtime.clone(), network.shutdown.clone());
-        LiveQuery::start(query, published_states, &self.0.query_permits, host).await
+        LiveQuery::start(self.0.query_dispatcher.clone(), query).await
     }
 }

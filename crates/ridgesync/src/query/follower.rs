@@ -102,9 +102,37 @@ impl Follower {
         Ok((follower, result))
     }
 
-    /// Compares the last view with `view`. Returns `None` if that and [`Follower::advance`] would read more than
+    /// Both versions of each slot that differs in `view`, on any board. Returns `None` if they exceed `max_byte_count`, or
+    /// if the active or joining boards differ.
+    pub fn list_changed_slots(&self, view: &View, max_byte_count: usize) -> Option<Vec<Row>> {
+        let (mut slots, mut byte_count) = (Vec::new(), 0);
+        for item in self.boards.diff(view.boards()) {
+            let DiffItem::Update { old: (&board, earlier), new: (_, later) } = item else { return None };
+            for slot in earlier.diff(later).flat_map(|(earlier, later)| earlier.into_iter().chain(later)) {
+                byte_count = Some(byte_count + slot.as_bytes().len()).filter(|&sum| sum <= max_byte_count)?;
+                slots.push(Row::new(board, slot));
+            }
+        }
+        (self.all_joining_boards == view.list_joining_boards()).then_some(slots)
+    }
+
+    /// Moves on to `view` unless the query selects one of its [`Follower::list_changed_slots`]. Returns whether it has.
+    pub fn try_skip_view(&mut self, view: &View, changed_slots: &[Row]) -> bool {
+        let is_selected = changed_slots.iter().any(|row| {
+            let selection = &mut self.selection;
+            selection.has_board(row.board())
+                && (selection.selector.selects_shown(row.slot())
+                    || selection.selector.selects_pending(row.slot()))
+        });
+        if !is_selected {
+            self.boards = view.boards().clone();
+        }
+        !is_selected
+    }
+
+    /// Compares the last view with `view`. Returns `None` if that and [`Follower::advance`] may read more than
     /// `max_byte_count` bytes of slots.
-    pub fn compare_view(&mut self, view: &View, max_byte_count: usize) -> Option<Difference> {
+    pub fn compare_view(&mut self, view: &View, max_byte_count: Option<usize>) -> Option<Difference> {
         let (mut difference, mut byte_count, empty) = (Difference::default(), 0, BoardState::default());
         for item in self.boards.diff(view.boards()) {
             difference.is_board_set_changed |= !matches!(item, DiffItem::Update { .. });
@@ -125,7 +153,7 @@ impl Follower {
                 for (slot, shown, pending) in sides {
                     let Some(slot) = slot else { continue };
                     byte_count += slot.as_bytes().len();
-                    if byte_count > max_byte_count {
+                    if max_byte_count.is_some_and(|max_byte_count| byte_count > max_byte_count) {
                         return None;
                     } else if self.selection.selector.selects_shown(slot) {
                         shown.push(Row::new(board, slot));
@@ -136,7 +164,7 @@ impl Follower {
             }
         }
         let may_scan = self.window.is_some() && !difference.shown.is_empty();
-        (!may_scan || max_byte_count == usize::MAX).then_some(difference)
+        (!may_scan || max_byte_count.is_none()).then_some(difference)
     }
 
     /// Moves on to `view`, for which [`Follower::compare_view`] has returned `difference`. Returns `None` if the

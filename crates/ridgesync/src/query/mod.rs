@@ -2,6 +2,7 @@
 //! [`Node::follow_query`](crate::Node::follow_query) keeps those rows current. See `docs/guide/queries.md`.
 
 mod condition;
+mod dispatcher;
 mod follower;
 mod live;
 mod page;
@@ -11,9 +12,10 @@ mod selector;
 mod values;
 
 pub use condition::{Condition, Operand, Operator};
+pub(crate) use dispatcher::Dispatcher;
+pub use dispatcher::MAX_LIVE_QUERY_COUNT;
 pub use follower::{ChangedRow, QueryUpdate};
-pub(crate) use live::QueryPermits;
-pub use live::{LiveQuery, MAX_LIVE_QUERY_COUNT};
+pub use live::LiveQuery;
 pub use page::{
     FieldSummary, IdentifiedItem, ItemPage, ItemsQuery, MAX_PAGE_SIZE, MAX_SUMMARY_LENGTH, list_items,
     summarize_fields,

@@ -144,6 +144,34 @@ async fn a_task_that_returns_unchanged_causes_no_update() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn each_waiting_reader_is_woken_by_its_own_change_among_those_of_others() {
+    let fleet = Fleet::new();
+    let node = fleet.start("tablet").await;
+    let (board, mut tasks) = (create_board(&node).await, tokio::task::JoinSet::new());
+    for index in 0..16 {
+        let query =
+            Query { conditions: vec![Condition::new("priority", Operator::Eq, index)], ..Query::default() };
+        let (node, item) = (node.clone(), format!("task-{index}"));
+        let (_, mut live_query) = node.follow_query(query).await.unwrap();
+        tasks.spawn(async move {
+            for round in 0..60 {
+                let (operation, expected_counts) = match round % 2 {
+                    0 => (build_create(board, item.clone(), index), (1, 0)),
+                    _ => (Operation::Delete { board, item: item.clone() }, (0, 1)),
+                };
+                // Only a wakeup polls the reader again, since the commit is a task of its own.
+                let node = node.clone();
+                tokio::spawn(async move { node.commit(vec![operation], None).await.unwrap() });
+                let update = live_query.next_update().await.unwrap();
+                assert_eq!((update.added.len(), update.removed.len()), expected_counts);
+            }
+        });
+    }
+    // The timeout only keeps a failing test from hanging.
+    tokio::time::timeout(std::time::Duration::from_secs(300), tasks.join_all()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_number_of_live_queries_is_bounded_and_shutdown_ends_them() {
     let fleet = Fleet::new();
     let node = fleet.start("tablet").await;
