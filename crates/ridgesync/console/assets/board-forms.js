@@ -1,17 +1,14 @@
 // Forms that create, join, leave, rename and close boards.
 
 import { isOutcomeUnknown, isStaleWrite, requestJson } from "./api.js";
-import { createCheckbox, createNameField, createPair, createSearchBox } from "./controls.js";
+import { createCheckbox, createChecklist, createNameField, createPair } from "./controls.js";
 import { labelBoards, listBoards } from "./directory.js";
-import { createButton, createElement, createParagraph, formatError } from "./dom.js";
+import { createButton, createParagraph, formatError } from "./dom.js";
 import { isolateText } from "./format.js";
 import { Form, openWriteForm } from "./forms.js";
 import { createAddressField, downloadBoards, runSync } from "./sync.js";
 
 /** @import {Board} from "./api.js" */
-/** @import {Choice} from "./controls.js" */
-
-const MAX_JOIN_CHOICE_COUNT = 50;
 
 /** @param {(board: string) => void} onCreated */
 export function openCreateBoardForm(onCreated) {
@@ -71,7 +68,11 @@ export function openLeaveForm(board) {
 /** Lists the boards of a peer, joins the chosen ones and downloads them. @param {(board: string) => void} onJoined */
 export function openJoinForm(onJoined) {
   const address = createAddressField({ required: false });
-  const picker = createBoardChecklist();
+  const picker = createChecklist(
+    "Search: Board",
+    findJoinChoices,
+    "No other board matches. A peer's board list may have more.",
+  );
   const listButton = createButton("Get its board list", async () => {
     if (!address.input.value.trim()) return joinForm.showMessage("Enter the address of a peer.", "failure");
     joinForm.showMessage("Getting the board list…", "warning");
@@ -90,35 +91,13 @@ export function openJoinForm(onJoined) {
   });
 }
 
-/** Creates a searchable list of the boards that this device does not store. Searching keeps the chosen ones. */
-function createBoardChecklist() {
-  /** @type {Map<string, Choice>} */
-  const chosen = new Map();
-  const list = createElement("div", { className: "fields" });
-  /** @param {string} text */
-  const findChoices = async (text) => {
-    const matches = await listBoards({ search: text });
-    const id = text.trim().toLowerCase();
-    if (matches.length === 0 && /^[0-9a-f]{16}$/.test(id))
-      return [{ value: id, label: `${id} (no board with this id is known here: check it)` }];
-    return labelBoards(matches.filter(({ state }) => state === "absent"));
-  };
-  const search = createSearchBox("Search: Board", findChoices, (matches) => {
-    const others = matches.filter(({ value }) => !chosen.has(value));
-    const checkboxes = [...chosen.values(), ...others.slice(0, MAX_JOIN_CHOICE_COUNT)].map((choice) => {
-      const { input, element } = createCheckbox(choice.label, { checked: chosen.has(choice.value) });
-      input.onchange = () => (input.checked ? chosen.set(choice.value, choice) : chosen.delete(choice.value));
-      return element;
-    });
-    const unlistedCount = others.length - MAX_JOIN_CHOICE_COUNT;
-    const emptyText = matches.length ? "" : "No other board matches. A peer's board list may have more.";
-    list.replaceChildren(
-      ...checkboxes,
-      createParagraph(unlistedCount > 0 ? `Search to find ${unlistedCount} more.` : emptyText),
-    );
-  });
-  const element = createElement("div", { className: "fields" }, search.input, search.errorElement, list);
-  return { chosen, element, reload: search.reload };
+/** Returns the boards that match `text`, and that this device does not store. @param {string} text */
+async function findJoinChoices(text) {
+  const matches = await listBoards({ search: text });
+  const id = text.trim().toLowerCase();
+  if (matches.length === 0 && /^[0-9a-f]{16}$/.test(id))
+    return [{ value: id, label: `${id} (no board with this id is known here: check it)` }];
+  return labelBoards(matches.filter(({ state }) => state === "absent"));
 }
 
 /** The request is idempotent, so it needs no `request_id`. @param {{join?: string[], leave?: string[]}} change */

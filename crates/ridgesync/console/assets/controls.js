@@ -7,6 +7,7 @@ import { isolateText } from "./format.js";
 /** @typedef {{value: string, label: string}} Choice */
 
 export const MAX_CHOICE_COUNT = 200;
+const MAX_CHECKBOX_COUNT = 50;
 const NUMBER_PATTERN = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 
 /** @param {string} label @param {Partial<HTMLInputElement>} properties */
@@ -122,6 +123,29 @@ export function createPicker(label, findChoices, onChange = () => {}, emptyLabel
     if (select.value !== previous) onChange();
   });
   return { select, element: createElement("div", {}, createPair(element, search.input), search.errorElement) };
+}
+
+/**
+ * Creates a searchable list of checkboxes. Searching keeps the chosen ones.
+ * @param {string} label @param {(search: string) => Promise<Choice[]>} findChoices @param {string} emptyText
+ */
+export function createChecklist(label, findChoices, emptyText) {
+  /** @type {Map<string, Choice>} */
+  const chosen = new Map();
+  const list = createElement("div", { className: "fields" });
+  const search = createSearchBox(label, findChoices, (matches) => {
+    const others = matches.filter(({ value }) => !chosen.has(value));
+    const checkboxes = [...chosen.values(), ...others.slice(0, MAX_CHECKBOX_COUNT)].map((choice) => {
+      const { input, element } = createCheckbox(choice.label, { checked: chosen.has(choice.value) });
+      input.onchange = () => (input.checked ? chosen.set(choice.value, choice) : chosen.delete(choice.value));
+      return element;
+    });
+    const unlistedCount = others.length - MAX_CHECKBOX_COUNT;
+    const hint = unlistedCount > 0 ? `Search to find ${unlistedCount} more.` : "";
+    list.replaceChildren(...checkboxes, createParagraph(matches.length ? hint : emptyText));
+  });
+  const element = createElement("div", { className: "fields" }, search.input, search.errorElement, list);
+  return { chosen, element, reload: search.reload };
 }
 
 /** Enter submits the form, unless the text already has several lines or Shift is held. */

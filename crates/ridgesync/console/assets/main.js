@@ -1,5 +1,6 @@
 // The entry point: sign-in, navigation and the refresh loop.
 
+import { AlertView } from "./alerts.js";
 import { followChanges, getToken, hasErrorCode, setToken } from "./api.js";
 import { BoardView } from "./board-view.js";
 import { ConflictView } from "./conflict-view.js";
@@ -13,6 +14,8 @@ import { resumeUnresolvedWrites } from "./writes.js";
 
 /** Status, board names and sessions change without a change event, so they are polled. */
 const POLL_INTERVAL_MS = 3000;
+/** Alerts are polled too, since a browser has only six connections to the node for the streams of all tabs. */
+const ALERT_POLL_INTERVAL_MS = 1000;
 
 // Status and conflicts scan the node's data, so they wait longer between refreshes than the board does.
 const requestBoardRefresh = createRefresher(1, () => boardView.refresh());
@@ -20,6 +23,8 @@ const requestStatusRefresh = createRefresher(5, refreshStatus);
 const requestConflictRefresh = createRefresher(5, () => conflictView.refresh());
 const requestFleetRefresh = createRefresher(2, () => fleetView.refresh());
 const requestQueryRefresh = createRefresher(1, () => queryView.refresh());
+const requestAlertRefresh = createRefresher(1, () => alertView.refresh());
+const alertView = new AlertView(() => requestAlertRefresh(true));
 const boardView = new BoardView(() => requestBoardRefresh(true));
 const fleetView = new FleetView(() => requestFleetRefresh(true));
 const conflictView = new ConflictView(() => requestConflictRefresh(true), showBoard);
@@ -40,6 +45,7 @@ function requestRefresh(isAwaited = false) {
   else if (isShown("query")) requestQueryRefresh(isAwaited);
   else requestBoardRefresh(isAwaited && isShown("boards"));
   requestStatusRefresh(isAwaited && isShown("status"));
+  if (isAwaited) requestAlertRefresh(true);
   if (isShown("conflicts")) requestConflictRefresh(isAwaited);
 }
 
@@ -135,6 +141,7 @@ function startApplication() {
   addEventListener("formsubmitted", () => requestRefresh(true));
   document.addEventListener("visibilitychange", () => requestRefresh());
   setInterval(requestRefresh, POLL_INTERVAL_MS);
+  setInterval(requestAlertRefresh, ALERT_POLL_INTERVAL_MS);
   followChanges(() => {
     dispatchEvent(new Event("boardschanged"));
     requestConflictRefresh();

@@ -3,7 +3,7 @@
 import { generateId, isOutcomeUnknown, RETRY_DELAY_MS, requestJson, sleep } from "./api.js";
 import { addNotice, clearNotices } from "./notices.js";
 
-/** @typedef {{outcome: "committed" | "board_created" | "cancelled", id?: string}} Outcome */
+/** @typedef {{outcome: "committed" | "board_created" | "alert_sent" | "cancelled", id?: string}} Outcome */
 /** @typedef {{description: string, outcome: Promise<Outcome>}} UnresolvedWrite */
 /** @typedef {{method: string, path: string, body: object, description: string}} Write */
 /** @typedef {(error: unknown) => Promise<Write>} RetryBuilder Returns the next attempt at a refused write, or throws. */

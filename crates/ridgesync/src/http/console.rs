@@ -13,6 +13,7 @@ macro_rules! embed_assets {
 pub(super) fn build_router() -> Router {
     let page = ("/", include_str!("../../console/assets/index.html"));
     let assets = embed_assets![
+        "alerts.js",
         "api.js",
         "board-forms.js",
         "board-view.js",
