@@ -1,5 +1,6 @@
 //! `ridgesync demo`: a fixed scenario on five node processes, with a check of each promise.
 
+mod alert;
 mod live_query;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ pub fn run_demo() -> Result<()> {
     demo.catch_up_by_satellite()?;
     demo.join_boards()?;
     demo.follow_query()?;
+    demo.relay_alert()?;
     println!("\nAll five promises held. Stopping the devices and removing their data.");
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! The features other than a catch-up, on a tablet and on the archive, through the library, HTTP and the CLI.
 
+mod alerts;
 mod queries;
 
 use std::fs;
@@ -103,6 +104,7 @@ fn time_library(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
         })?;
     }
     queries::time_library(fixture, timings)?;
+    alerts::time_library(fixture, timings)?;
     if let Some(address) = &fixture.archive_address {
         let change_set = |join: &[BoardId], leave: &[BoardId]| {
             anyhow::Ok(runtime.block_on(node.change_replica_set(join.to_vec(), leave.to_vec()))?)
@@ -133,6 +135,7 @@ fn time_http(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
         timings.run_repeatedly(label, || Ok(client.commit(&fixture.edits[..count], None)?))?;
     }
     queries::time_http(fixture, timings, &client)?;
+    alerts::time_http(fixture, timings, &client)?;
     if let Some(address) = &fixture.archive_address {
         let change_set =
             |join: &[BoardId], leave: &[BoardId]| anyhow::Ok(client.change_replica_set(join, leave)?);
@@ -172,6 +175,7 @@ fn time_cli(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
         timings.run_repeatedly(label, || run_command(&["commit", "edits.json"]))?;
     }
     queries::time_cli(fixture, timings, run_command)?;
+    alerts::time_cli(fixture, timings, run_command)?;
     let empty = fixture.testbed.start_empty_device(directory.path(), fixture.archive_address.is_none())?;
     timings
         .run_once(IMPORT, || run_on_node(&empty.process.command().data_directory, &["import", "all.csv"]))?;

@@ -11,7 +11,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::{PathCounts, SimulationOptions, count_cores, format_path_counts, lock, record_simulation};
+use super::{
+    AlertFindings, PathCounts, SimulationOptions, count_cores, format_path_counts, lock, record_simulation,
+};
 use crate::generate::{TinyKind, generate_tiny_scenario};
 use crate::report::Report;
 
@@ -37,6 +39,9 @@ pub struct CampaignArguments {
     /// Let a restored device repeat this many of its latest requests.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
+    /// Send an alert with one in this many transactions, and check their delivery. 0 sends none.
+    #[arg(long, value_name = "TRANSACTIONS", default_value_t = 0)]
+    pub alert_interval: u64,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
     /// take more than the one round trip that the checker allows. See journal/decisions/round-trip-check.md.
     #[arg(long)]
@@ -61,17 +66,23 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
             && offset < arguments.seed_count
         {
             let seed = arguments.first_seed.wrapping_add(offset);
-            let check_deadlines = |(report, counts): (Report, PathCounts)| match arguments.deadlines {
+            let check_deadlines = |(report, counts, _): (Report, PathCounts, _)| match arguments.deadlines {
                 true => report.ensure_no_late_delivery().map(|()| counts),
                 false => Ok(counts),
             };
-            match check_seed(seed, kind, arguments.retry_count).and_then(check_deadlines) {
+            let (retry_count, alert_interval) = (arguments.retry_count, arguments.alert_interval);
+            let options = SimulationOptions { retry_count, alert_interval, ..draw_options(seed, kind) };
+            match check_options(kind, &options).and_then(check_deadlines) {
                 Ok(counts) => {
                     lock(&path_counts).iter_mut().zip(counts).for_each(|(sum, count)| *sum += count)
                 }
                 Err(error) => {
-                    let commands =
-                        format!("{} --retries {}", format_commands(seed, kind), arguments.retry_count);
+                    let commands = format!(
+                        "{} --retries {} --alert-interval {}",
+                        format_commands(seed, kind),
+                        arguments.retry_count,
+                        arguments.alert_interval
+                    );
                     progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                     lock(&failed_seeds).push(seed);
                 }
@@ -92,21 +103,27 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
 }
 
 /// Plays and checks the scenario and the options that `seed` draws.
+#[cfg(test)]
 pub(super) fn check_seed(seed: u64, kind: TinyKind, retry_count: usize) -> Result<(Report, PathCounts)> {
+    let options = SimulationOptions { retry_count, ..draw_options(seed, kind) };
+    check_options(kind, &options).map(|(report, path_counts, _)| (report, path_counts))
+}
+
+/// Plays and checks the scenario that the seed of `options` draws.
+pub(super) fn check_options(
+    kind: TinyKind,
+    options: &SimulationOptions,
+) -> Result<(Report, PathCounts, AlertFindings)> {
     let check = || {
-        let scenario = generate_tiny_scenario(seed, kind);
-        let recording = record_simulation(
-            &scenario,
-            &SimulationOptions { retry_count, ..draw_options(seed, kind) },
-            false,
-        )?;
+        let scenario = generate_tiny_scenario(options.seed, kind);
+        let recording = record_simulation(&scenario, options, false)?;
         let report = recording.check(&scenario)?;
-        report.ensure_success().map(|()| (report, recording.path_counts))
+        report.ensure_success().map(|()| (report, recording.path_counts, recording.alerts))
     };
     catch_unwind(check).unwrap_or_else(|_| Err(anyhow!("the simulation panicked")))
 }
 
-fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
+pub(super) fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
     let (mut rng, defaults) = (ChaCha8Rng::seed_from_u64(seed), SimulationOptions::default());
     let mut choose = |values: &[u64]| *values.choose(&mut rng).expect("values is not empty");
     let retentions_s: &[u64] = match kind {

@@ -10,7 +10,7 @@ use super::channel::{Flow, Packet, Payload};
 use super::contact::Contact;
 use super::dictionary_faults::{FAULTY_SESSION_INTERVAL, FaultyDictionaryCodec};
 use super::environment::Environment;
-use super::host::Host;
+use super::host::{Host, SessionStart};
 use super::link_check::LinkCheck;
 use super::sampling_codec::SamplingCodec;
 use super::time::{Micros, NEVER, SECOND, to_seconds};
@@ -64,6 +64,8 @@ pub struct Connection {
     /// The session's totals at its last write.
     reported: (u64, u64),
     catch_up: Option<CatchUp>,
+    /// Until the session is complete, if the simulation has alerts.
+    session_start: Option<SessionStart>,
     /// What the device must ingest before it serves this connection again.
     pub deliveries: Vec<Delivery>,
     pub error: Option<SessionError>,
@@ -105,6 +107,7 @@ impl Connection {
             acknowledged_bytes: 0,
             reported: (0, 0),
             catch_up: None,
+            session_start: None,
             deliveries: Vec::new(),
             error: None,
             link_check: LinkCheck::default(),
@@ -174,6 +177,12 @@ impl Connection {
         self.idle_at = is_idle.then(|| (services.view.clone(), self.hub.version()));
         if self.deliveries.is_empty() {
             self.note_catch_up(host);
+            let session = self.session.as_ref();
+            if let Some(start) =
+                self.session_start.take_if(|_| session.is_some_and(|session| session.progress().is_complete))
+            {
+                host.observe_completion(start, self.flow.receiver, self.get_contact(host));
+            }
         }
     }
 
@@ -240,6 +249,7 @@ impl Connection {
                 ..SessionConfig::new(peer, is_peer_archive, is_dialer(self.flow, contact))
             };
             self.peer = Some(peer);
+            self.session_start = host.describe_session_start();
             let bytes_per_s = environment.scenario.links[contact.link].bytes_per_s;
             self.link_check = LinkCheck::new(bytes_per_s, to_seconds(2 * contact.latency));
             let mut session = Session::new(config, &self.hub, &host.create_context(services.view));

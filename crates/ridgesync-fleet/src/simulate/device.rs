@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, DotSet, Hub, SessionError};
 
+use super::alert_check::Observation;
 use super::channel::{Flow, Packet};
 use super::connection::{Connection, Services};
 use super::disk_faults::DiskEvent;
@@ -108,6 +109,7 @@ impl<'a> Device<'a> {
         }
         if self.is_running() {
             self.host.record_read();
+            self.host.acknowledge_alerts();
         }
         self.next_time = self.host.now;
     }
@@ -233,10 +235,12 @@ impl<'a> Device<'a> {
             Fault::Restore => {
                 self.kill_process(0);
                 self.host.restore_disk();
+                self.host.observe_alerts(Observation::DiskReplaced);
             }
             Fault::Wipe => {
                 self.kill_process(0);
                 self.host.wipe_disk(self.host.environment.get_replacement_id(event_index));
+                self.host.observe_alerts(Observation::DiskReplaced);
             }
             Fault::WriteOff if self.is_running() && self.host.is_archive() => {
                 self.host.write_off_missing_entries()

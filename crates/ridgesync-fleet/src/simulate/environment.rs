@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use ridgesync_core::{BoardId, DeviceId};
 
 use super::SimulationOptions;
+use super::alert_check::Observation;
 use super::channel::{Channel, Packet};
 use super::contact::{Contact, list_contacts};
 use super::fork::{Fork, create_forks};
@@ -38,6 +39,8 @@ pub struct Environment<'a> {
     pub sample_interval: u32,
     pub channels: Vec<Mutex<Channel>>,
     pub shared_log: Arc<SharedLog>,
+    /// Each with its time and the index of its device.
+    pub alert_observations: Mutex<Vec<(Micros, usize, Observation)>>,
     /// Later than every event and contact.
     pub end: Micros,
     /// The indexes of the events that wipe a device.
@@ -51,6 +54,8 @@ impl<'a> Environment<'a> {
         let choose_default = |large_fleet_value| if is_large { large_fleet_value } else { 0 };
         let forks = match options.reorder_window_s.unwrap_or(choose_default(LARGE_FLEET_REORDER_WINDOW_S)) {
             0 => Vec::new(),
+            // The positions in a fork's log of alerts are not the archive's.
+            _ if options.alert_interval > 0 => Vec::new(),
             window_s => create_forks(scenario, &mut contacts, to_micros(window_s.into())),
         };
         let mut channels = Vec::new();
@@ -81,6 +86,7 @@ impl<'a> Environment<'a> {
             sample_interval: options.sample_interval.unwrap_or(choose_default(LARGE_FLEET_SAMPLE_INTERVAL)),
             channels,
             shared_log,
+            alert_observations: Mutex::default(),
             wipes,
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! The result depends only on the scenario and the options, not on the number of threads.
 
+mod alert_check;
 mod campaign;
 mod channel;
 mod connection;
@@ -35,6 +36,7 @@ use clap::{Args, FromArgMatches};
 use rayon::prelude::*;
 use ridgesync_core::{ProtocolPath, ReplicaConfig};
 
+use self::alert_check::{AlertFindings, check_alerts};
 pub use self::campaign::{CampaignArguments, run_campaign};
 use self::device::Device;
 use self::environment::{Environment, START_WALL_S};
@@ -86,6 +88,9 @@ pub struct SimulationOptions {
     /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests. It needs an archive.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
+    /// Send an alert with one in this many transactions, let users acknowledge them, and check their delivery. 0 sends none.
+    #[arg(long, value_name = "TRANSACTIONS", default_value_t = 0, conflicts_with = "reorder_window_s")]
+    pub alert_interval: u64,
     /// Let devices send no status reports. The difference in traffic is what the reports cost.
     #[arg(long)]
     pub no_device_reports: bool,
@@ -118,6 +123,12 @@ pub fn run_simulation(arguments: &SimulateArguments) -> Result<()> {
     eprintln!("{scenario}");
     let recording = record_simulation(&scenario, &arguments.options, true)?;
     eprint!("Protocol paths:\n{}", format_path_counts(&recording.path_counts));
+    if arguments.options.alert_interval > 0 {
+        let AlertFindings { delivery_count, relayed_count, .. } = recording.alerts;
+        eprintln!(
+            "Alerts and acknowledgements: {delivery_count} deliveries checked, {relayed_count} of them from relays"
+        );
+    }
     eprintln!("Checking the history");
     arguments.report.publish(&check_history(&scenario, &recording.catalog, &recording.segments)?)?;
     recording.ensure_no_errors()
@@ -135,6 +146,7 @@ struct Recording {
     errors: Vec<String>,
     /// How often the sessions took each of [`ProtocolPath::ALL`].
     path_counts: PathCounts,
+    alerts: AlertFindings,
 }
 
 type PathCounts = [u64; ProtocolPath::ALL.len()];
@@ -152,6 +164,9 @@ impl Recording {
     }
 
     fn ensure_no_errors(&self) -> Result<()> {
+        if let Some(first) = self.alerts.violations.first() {
+            bail!("the check of alerts failed {} times, first on {first}", self.alerts.violations.len());
+        }
         let Some(first) = self.errors.first() else { return Ok(()) };
         bail!("the engine failed {} times, for example on {first}", self.errors.len())
     }
@@ -210,6 +225,7 @@ fn record_simulation(
         catalog: environment.catalog.clone(),
         segments,
         path_counts,
+        alerts: check_alerts(scenario, std::mem::take(&mut lock(&environment.alert_observations))),
         errors: [errors.concat(), fork_errors].concat(),
     })
 }

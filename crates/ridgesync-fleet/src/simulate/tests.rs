@@ -314,6 +314,19 @@ fn a_share_of_the_campaign_with_retries_passes() {
 }
 
 #[test]
+fn a_share_of_the_campaign_with_alerts_passes() {
+    let check_seed = |seed: u64| {
+        let kind = [TinyKind::Direct, TinyKind::RelaysOnly, TinyKind::Seasons][seed as usize % 3];
+        let options = SimulationOptions { alert_interval: 8, ..campaign::draw_options(seed, kind) };
+        campaign::check_options(kind, &options)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+            .2
+            .relayed_count
+    };
+    assert!((0..24).into_par_iter().map(check_seed).sum::<usize>() > 0, "no record has passed a relay");
+}
+
+#[test]
 fn a_share_of_the_campaign_with_idle_days_passes() {
     for seed in 0..20 {
         campaign::check_seed(seed, TinyKind::Seasons, 0)

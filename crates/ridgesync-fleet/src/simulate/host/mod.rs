@@ -1,5 +1,6 @@
 //! One device's replica with its history: what the node's writer thread and a client do.
 
+mod alerts;
 mod disk;
 mod forks;
 mod retries;
@@ -12,6 +13,7 @@ use ridgesync_core::{
     View,
 };
 
+pub use self::alerts::SessionStart;
 pub use self::forks::ForkLog;
 use self::retries::SentRequest;
 use super::environment::{Environment, START_WALL_S};
@@ -140,6 +142,7 @@ impl<'a> Host<'a> {
         if resolved.is_empty() {
             return;
         }
+        self.send_alert(event_index, operations[0].board);
         if let Some((outcome, changes)) = self.send_request(event_index, &resolved) {
             self.recorder.record_commit(to_seconds(self.now), event_index, &resolved, outcome.clone());
             self.record_changes(changes);
