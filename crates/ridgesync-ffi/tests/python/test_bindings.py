@@ -288,7 +288,9 @@ class BindingsTest(unittest.TestCase):
         self.sync_nodes()
         alert = subscription.wait_for_alert(CHANGE_TIMEOUT_MS)
         self.assertEqual([alert], self.crew.list_alerts())
-        self.assertEqual(alert and (alert.id, alert.text, alert.device_name), (alert_id, "Evacuate", "dispatcher"))
+        self.assertEqual(
+            alert and (alert.id, alert.text, alert.device_name), (alert_id, "Evacuate", "dispatcher")
+        )
         self.crew.acknowledge_alert(alert_id)
         self.sync_nodes()
         self.assertEqual(self.dispatcher.list_alerts()[0].acknowledged_by, ["crew"])
