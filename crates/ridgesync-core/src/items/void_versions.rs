@@ -112,17 +112,18 @@ pub(crate) fn find_overruled_delete(
     (winner.board.is_none() && winner.stamp <= arrival_stamp).then_some(winner.stamp)
 }
 
-/// The repair on `board` that shows the item of `key` again, if an edit there causally follows its delete with `delete_stamp`.
+/// The slices of the repair that shows the item of `key` on `board` again, if an edit there causally follows its delete with `delete_stamp`.
 /// `log` has the operations on `key`. `follows_all` says whether a dot follows each of some entries, given with their stamps.
 ///
-/// Its key is just above the delete, so every write that beats the delete also beats the repair.
+/// Its key is just above the delete, so every write that beats the delete also beats the repair. Each slot of the item
+/// gets it, since no key need lead from `board` to those that have the delete.
 pub(crate) fn build_undeletion<E>(
     boards: &BoardMap,
     (board, key): (BoardId, ItemKey<'_>),
     delete_stamp: Stamp,
     log: &[LoggedOperation<'_>],
     mut follows_all: impl FnMut(Dot, &[(Dot, Stamp)]) -> Result<bool, E>,
-) -> Result<Option<Vec<u8>>, E> {
+) -> Result<Vec<(BoardId, Vec<u8>)>, E> {
     let deletes =
         log.iter().filter(|logged| logged.operation.effect.is_delete() && logged.stamp == delete_stamp);
     let deletes = Vec::from_iter(deletes.map(|logged| logged.entry));
@@ -131,12 +132,16 @@ pub(crate) fn build_undeletion<E>(
     };
     for edit in log.iter().filter(is_edit) {
         if !deletes.is_empty() && follows_all(edit.entry.0, &deletes)? {
-            let keys = [Location::new(Some(board), delete_stamp.follow_at(0))].into_iter().collect();
-            let slot = boards.get(&board).and_then(|slots| slots.get_slot_by_key(key));
-            return Ok(slot.map(|slot| slot.parse().encode_repair_with_keys(Content::default(), keys)));
+            let winner = Location::new(Some(board), delete_stamp.follow_at(0));
+            let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key);
+            let mut slices = Vec::from_iter(scope.slots().iter().map(|(board, slot)| {
+                (*board, slot.encode_repair_with_keys(Content::default(), [winner].into_iter().collect()))
+            }));
+            slices.sort();
+            return Ok(slices);
         }
     }
-    Ok(None)
+    Ok(Vec::new())
 }
 
 #[cfg(test)]

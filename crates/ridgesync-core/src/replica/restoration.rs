@@ -254,14 +254,15 @@ impl<S: Store> Replica<S> {
         now: Time,
     ) -> Result<(), StoreError> {
         let Some(delete_stamp) = self.find_overruled_delete(target) else { return Ok(()) };
-        let repair = build_undeletion(self.state.boards(), target, delete_stamp, log, |edit, deletes| {
-            let outside = select_outside_past(&self.store, edit, deletes, &mut { u64::MAX });
-            outside.map(|outside| outside.is_some_and(|outside| outside.is_empty()))
-        })?;
-        if repair.is_none() && !self.is_log_complete() {
+        let mut slices =
+            build_undeletion(self.state.boards(), target, delete_stamp, log, |edit, deletes| {
+                let outside = select_outside_past(&self.store, edit, deletes, &mut { u64::MAX });
+                outside.map(|outside| outside.is_some_and(|outside| outside.is_empty()))
+            })?;
+        if slices.is_empty() && !self.is_log_complete() {
             self.restoration.deferred.push((key.id.to_vec(), key.birth, board));
         }
-        repair.map_or(Ok(()), |slice| self.append_restoration(&mut [(board, slice)], now))
+        if slices.is_empty() { Ok(()) } else { self.append_restoration(&mut slices, now) }
     }
 
     /// The next entry that the slot `target` needs. `log` has the operations on its key.
