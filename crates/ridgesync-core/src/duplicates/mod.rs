@@ -3,6 +3,7 @@
 //! Such entries are *copies* of the request, and a [`Notice::Duplicates`](crate::Notice) lists them. Of the copies in a cut, one
 //! counts and the others are *void*. Boards are computed without the void copies, which stay whole in the log.
 
+mod announcements;
 mod comparison;
 mod corrections;
 mod exclusion;
@@ -11,6 +12,7 @@ mod redirection;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::announcements::{build_announcements, list_announced_requests};
 pub(crate) use self::comparison::is_same_request;
 pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correction_hashes};
 pub(crate) use self::exclusion::Exclusion;

@@ -8,13 +8,15 @@ use std::collections::BTreeSet;
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::duplicates::{
-    RequestCopy, WRITE_BACK_HASH, add_correction, is_same_request, list_correction_hashes,
+    RequestCopy, WRITE_BACK_HASH, add_correction, build_announcements, is_same_request,
+    list_announced_requests, list_correction_hashes,
 };
+use crate::entry::RequestHash;
 use crate::items::find_wall_s;
 use crate::state::{LogEvent, NoticeEvent};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::types::serialization::serialize;
-use crate::{Dot, DotSet, Entry, EntryRef, Notice};
+use crate::{DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
 
 /// The most entries that one call reads to index them, or to find out whether one copy follows another.
 const MAX_SCANNED_COUNT: u32 = 1 << 14;
@@ -22,19 +24,26 @@ const MAX_SCANNED_COUNT: u32 = 1 << 14;
 /// The key under which the write-backs of all devices are listed.
 const WRITE_BACK_KEY: &[u8] = &[0];
 
+/// Begins the key under which each own writer has its [`ReplicaConfig::lineage`](super::ReplicaConfig::lineage).
+const LINEAGE_PREFIX: u8 = 1;
+
 impl<S: Store> Replica<S> {
     /// Indexes the new, stored `entries`, and issues the notices that follow from them.
     pub(super) fn find_duplicates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         let (mut groups, mut retries, mut has_correction) = (BTreeSet::new(), BTreeSet::new(), false);
         for entry in entries.iter().map(Entry::as_ref) {
+            let device = entry.dot.writer.device();
+            let is_indexed = device == self.state.device() || self.state.keeps_whole_log();
+            for (dot, hash) in list_announced_requests(entry).into_iter().filter(|_| is_indexed) {
+                groups.extend(self.index_announced_request(dot, hash, &mut retries)?);
+            }
             let Some(hash) = entry.request_hash() else { continue };
             has_correction |= self.state.get_copy_index().may_be_correction(hash);
-            let device = entry.dot.writer.device();
             if hash == WRITE_BACK_HASH {
-                self.index_entry(WRITE_BACK_KEY, entry)?;
-            } else if device == self.state.device() || self.state.keeps_whole_log() {
-                let key = [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat();
-                let others = self.index_entry(&key, entry)?;
+                self.index_entry(WRITE_BACK_KEY, entry.dot, entry.is_whole())?;
+            } else if is_indexed {
+                let others =
+                    self.index_entry(&create_request_key(device, hash), entry.dot, entry.is_whole())?;
                 if !others.is_empty() {
                     groups.extend(self.compare_copies(entry, &others, &mut retries)?);
                 }
@@ -58,7 +67,41 @@ impl<S: Store> Replica<S> {
             entries.extend(entry.request_hash().map(|_| entry.to_entry()))
         })?;
         self.find_duplicates(&entries)?;
-        self.record(LogEvent::RequestsIndexed(ranges.into_iter().collect())).map(|()| true)
+        self.record(LogEvent::RequestsIndexed(ranges.into_iter().collect()))?;
+        if self.state.log().unindexed_requests().is_empty() && self.writes_repairs() {
+            for tags in build_announcements(&self.list_requests_without_hash()?) {
+                let stamp = self.state.issue_successor();
+                self.append_tagged_entry(stamp, tags, &[])?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Records that this store has committed under `writer`.
+    pub(super) fn record_lineage(&mut self, writer: WriterId) -> Result<(), StoreError> {
+        let lineage = self.config.lineage.to_be_bytes();
+        self.store.put_value(Table::RequestEntries, &create_lineage_key(writer), Some(&lineage))
+    }
+
+    /// Whether this store has committed under `writer`, and has not been replaced by a copy since.
+    fn is_from_lineage(&self, writer: WriterId) -> Result<bool, StoreError> {
+        let lineage = self.store.get_value(Table::RequestEntries, &create_lineage_key(writer))?;
+        Ok(lineage.is_some_and(|lineage| lineage == self.config.lineage.to_be_bytes()))
+    }
+
+    /// Indexes the entry `dot` under `hash`, and returns the result of [`Replica::compare_copies`] for it.
+    fn index_announced_request(
+        &mut self,
+        dot: Dot,
+        hash: RequestHash,
+        retries: &mut BTreeSet<Dot>,
+    ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
+        let (others, mut entry) =
+            (self.index_entry(&create_request_key(dot.writer.device(), hash), dot, true)?, None);
+        if !others.is_empty() {
+            self.store.scan_entries(&[dot.into()], &mut |stored| entry = Some(stored.to_entry()))?;
+        }
+        entry.map_or(Ok(None), |entry| self.compare_copies(entry.as_ref(), &others, retries))
     }
 
     /// Records a peer's new `notices` of repeated requests. The log can have corrections that the peer lacked.
@@ -119,13 +162,13 @@ impl<S: Store> Replica<S> {
         Ok(corrections)
     }
 
-    /// Lists `entry` under `key` if it is whole. Returns the other entries with that key.
-    fn index_entry(&mut self, key: &[u8], entry: EntryRef<'_>) -> Result<DotSet, StoreError> {
+    /// Lists the entry `dot` under `key` if `is_whole`. Returns the other entries with that key.
+    fn index_entry(&mut self, key: &[u8], dot: Dot, is_whole: bool) -> Result<DotSet, StoreError> {
         let mut dots = self.read_indexed_dots(key)?;
-        if entry.is_whole() && dots.insert(entry.dot) {
+        if is_whole && dots.insert(dot) {
             self.store.put_value(Table::RequestEntries, key, Some(&serialize(&dots)))?;
         }
-        Ok(dots.into_iter().filter(|dot| *dot != entry.dot).collect())
+        Ok(dots.into_iter().filter(|other| *other != dot).collect())
     }
 
     fn read_indexed_dots(&self, key: &[u8]) -> Result<BTreeSet<Dot>, StoreError> {
@@ -143,17 +186,19 @@ impl<S: Store> Replica<S> {
     ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
         let mut copies = Vec::new();
         self.store.scan_dots(others, &mut |other| {
-            // The placeholder of a written-off entry has no hash.
+            // The placeholder of a written-off entry has no stamp.
             if other.is_whole()
-                && other.request_hash().is_some()
+                && other.stamp != Stamp::default()
                 && (!entry.is_whole() || is_same_request(entry, other))
             {
                 copies.push(other.to_entry());
             }
         })?;
-        // The runs of a device do not overlap, so `entry` is from an earlier one.
-        retries
-            .extend(copies.iter().map(|copy| copy.dot).filter(|dot| self.run_writers.contains(&dot.writer)));
+        // A store that had `entry` would not have committed these, and no other has been in use since it did.
+        let is_from_lineage = self.is_from_lineage(entry.dot.writer)?;
+        for dot in copies.iter().map(|copy| copy.dot).filter(|dot| !is_from_lineage || entry.dot < *dot) {
+            retries.extend(self.is_from_lineage(dot.writer)?.then_some(dot));
+        }
         if copies.is_empty() || !entry.is_whole() {
             return Ok(None);
         }
@@ -175,4 +220,13 @@ impl<S: Store> Replica<S> {
         let outside = select_outside_past(&self.store, head.dot, &candidates, &mut MAX_SCANNED_COUNT.into())?;
         Ok(outside.is_some_and(|outside| outside.len() < candidates.len()))
     }
+}
+
+fn create_request_key(device: DeviceId, hash: RequestHash) -> Vec<u8> {
+    [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat()
+}
+
+/// It is shorter than the key of a request.
+fn create_lineage_key(writer: WriterId) -> Vec<u8> {
+    [&[LINEAGE_PREFIX][..], &writer.0.to_be_bytes()].concat()
 }

@@ -224,13 +224,25 @@ impl<S: Store> Replica<S> {
         request_hash: Option<RequestHash>,
         slices: &[(BoardId, Vec<u8>)],
     ) -> Result<Dot, StoreError> {
+        self.append_tagged_entry(stamp, request_hash.map(RequestHash::to_header_dot), slices)
+    }
+
+    /// Like [`Replica::append_entry`]. `tags` precede the exemptions.
+    pub(super) fn append_tagged_entry(
+        &mut self,
+        stamp: Stamp,
+        tags: impl IntoIterator<Item = Dot>,
+        slices: &[(BoardId, Vec<u8>)],
+    ) -> Result<Dot, StoreError> {
         let dot = self.allocate_dot();
+        if dot.sequence == 1 {
+            self.record_lineage(dot.writer)?;
+        }
         let waiting = self.state.find_waiting_own_dots();
         let heads = self.state.visibility().dependencies().union(&waiting);
         let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
         let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
-        let tags = request_hash.map(RequestHash::to_header_dot).into_iter().chain(exemptions);
-        let header: Vec<Dot> = tags.chain(dependencies).collect();
+        let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
         let entries = [Entry::new(dot, stamp, Some(&header), slices)];
         self.store.put_entries(&entries)?;

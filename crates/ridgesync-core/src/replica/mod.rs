@@ -65,6 +65,8 @@ pub struct ReplicaConfig {
     pub is_archive: bool,
     /// Fresh entropy at every start. The writer id and new board ids derive from it.
     pub seed: u64,
+    /// Equal at two starts only if the store has not been replaced by a copy between them. By default it is `seed`.
+    pub lineage: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
     /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
@@ -90,6 +92,7 @@ impl ReplicaConfig {
             device,
             is_archive,
             seed,
+            lineage: seed,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
@@ -122,8 +125,6 @@ pub struct Replica<S> {
     changes: Vec<Change>,
     /// The writer of this run, once it has committed.
     writer: Option<WriterId>,
-    /// Every writer that this run has used.
-    run_writers: Vec<WriterId>,
     /// The highest writer of this run whose commit has failed.
     failed_writer: Option<WriterId>,
     /// The number of values drawn from `config.seed`.
@@ -201,7 +202,6 @@ impl<S: Store> Replica<S> {
             journal_record: Vec::new(),
             changes: Vec::new(),
             writer: None,
-            run_writers: Vec::new(),
             failed_writer: None,
             draw_count: 0,
             next_board_counter: 0,
@@ -330,7 +330,6 @@ impl<S: Store> Replica<S> {
             store: _,
             flushed: _,
             writer: _,
-            run_writers: _,
             failed_writer: _,
             draw_count: _,
             next_board_counter: _,
@@ -445,7 +444,6 @@ impl<S: Store> Replica<S> {
             let first = Dot::new(WriterId::create_successor(device, latest, self.draw_random()), 1);
             if !known.iter().any(|dots| dots.contains(first)) {
                 self.writer = Some(first.writer);
-                self.run_writers.push(first.writer);
                 return first;
             }
         }

@@ -1,5 +1,5 @@
 //! Replaces the boards that `state::replacements` has marked: from the log where that has their history, and otherwise
-//! from snapshots.
+//! from a peer's snapshots or the device's own base snapshots.
 
 use super::Replica;
 use crate::items::Slot;
@@ -17,7 +17,7 @@ impl<S: Store> Replica<S> {
         let rebase = plan_rebase(state);
         let is_rebase = rebase.is_some();
         let Some((boards, added)) = rebase.or_else(|| plan_at_visible_cut(state)) else {
-            return Ok(false);
+            return self.replace_from_base_snapshots();
         };
         if !is_rebase && self.postpone_replacement(&boards)? {
             return Ok(true);
@@ -30,6 +30,36 @@ impl<S: Store> Replica<S> {
             }
         }
         Ok(true)
+    }
+
+    /// Excludes the void copies, if a base snapshot gives each of their boards that the log and the staged snapshots do not.
+    fn replace_from_base_snapshots(&mut self) -> Result<bool, StoreError> {
+        let (state, replacements) = (&self.state, self.state.replacements());
+        let marked = replacements.get_boards(Defect::VoidEntry);
+        if marked.is_empty()
+            || replacements.shows_written_off()
+            || !marked.intersection(replacements.get_boards(Defect::ProvisionalIds)).is_empty()
+        {
+            return Ok(false);
+        }
+        let rebuilt = state.find_rebuildable_boards(marked, state.visible());
+        let staged =
+            state.snapshot_needs().find_ready_replacements().intersection(marked).difference(&rebuilt);
+        let remaining = marked.difference(&rebuilt).difference(&staged);
+        let bases = state.find_base_snapshots(&remaining);
+        if bases.iter().map(|(_, pieces)| pieces.len()).sum::<usize>() < remaining.len() {
+            return Ok(false);
+        }
+        let sources =
+            [(rebuilt, BoardSource::Log), (staged, BoardSource::Staged), (remaining, BoardSource::Retained)];
+        let mut boards = Vec::from_iter(
+            sources.iter().flat_map(|(boards, source)| boards.iter().map(|board| (board, *source))),
+        );
+        boards.sort_by_key(|(board, _)| *board);
+        for (snapshot_cut, pieces) in bases {
+            self.record(SnapshotEvent::BasesRetained(snapshot_cut, pieces))?;
+        }
+        self.record(VisibilityEvent::Installed { boards, added: DotSet::new() }).map(|()| true)
     }
 
     /// The defective snapshots among `sources` that would remove an item which their board shows. A slot is never removed

@@ -1,13 +1,16 @@
 //! What became of each `request_id`, so that a client can repeat or cancel a request whose response it lost.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use crate::duplicates::list_announced_requests;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::store::{Store, StoreError, Table};
 use crate::types::serialization::serialize;
-use crate::{AlertId, BoardId, DeviceId, Dot, Entry, WriterId};
+use crate::{AlertId, BoardId, DeviceId, Dot, DotSet, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -144,11 +147,32 @@ impl<S: Store> Replica<S> {
     pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         let device = self.config.device;
         for entry in entries.iter().filter(|entry| entry.dot.writer.device() == device) {
-            if let Some(hash) = entry.as_ref().request_hash() {
-                self.index_request(hash, RequestOutcome::Committed { id: entry.dot })?;
+            let own = entry.as_ref().request_hash().map(|hash| (entry.dot, hash));
+            for (id, hash) in list_announced_requests(entry.as_ref()).into_iter().chain(own) {
+                self.index_request(hash, RequestOutcome::Committed { id })?;
             }
         }
         Ok(())
+    }
+
+    /// The transactions with a `request_id` whose entries lack its hash, ascending. Release 0.3 has committed those.
+    pub(super) fn list_requests_without_hash(&self) -> Result<Vec<(Dot, RequestHash)>, StoreError> {
+        let mut hashes = BTreeMap::new();
+        self.store.scan_table(Table::Requests, &mut |key, value| {
+            if let (Ok(request_id), Ok(RequestOutcome::Committed { id })) =
+                (str::from_utf8(key), RequestOutcome::from_bytes(value))
+            {
+                hashes.insert(id, RequestHash::new(request_id));
+            }
+        })?;
+        let (dots, mut requests) = (DotSet::from_iter(hashes.keys().copied()), Vec::new());
+        self.store.scan_dots(&dots, &mut |entry| {
+            // The placeholder of a written-off entry has no slices.
+            if entry.is_whole() && entry.request_hash().is_none() && entry.slices().next().is_some() {
+                requests.push((entry.dot, hashes[&entry.dot]));
+            }
+        })?;
+        Ok(requests)
     }
 
     /// Records the `outcome` of a request of which only the `hash` is known, unless that has one.

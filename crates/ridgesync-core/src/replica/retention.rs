@@ -102,6 +102,7 @@ impl<S: Store> Replica<S> {
             return self.write_save_point();
         }
         let removed = state.budget().select_foreign_dots(state.retention().expired());
+        self.state.advance_base_snapshots(&removed, &self.store)?;
         self.remove_entries(&removed)?;
         self.finish_removal()
     }

@@ -60,6 +60,17 @@ impl Event {
         matches!(self, Self::Visibility(Advanced(..) | CutLowered(_) | LostEntriesExcluded(_)))
     }
 
+    /// Whether it can change boards other than by the log's entries, or remove such entries.
+    fn may_open_gap(&self) -> bool {
+        match self {
+            Self::Visibility(event) => {
+                !matches!(event, VisibilityEvent::Committed(_) | VisibilityEvent::Advanced(..))
+            }
+            Self::Log(event) => matches!(event, LogEvent::Removed(_) | LogEvent::Dropped(_)),
+            event => matches!(event, Self::Transfer(TransferEvent::Applied(_))),
+        }
+    }
+
     /// Whether a peer can download more after it, other than new whole entries and steps.
     fn is_update(&self) -> bool {
         matches!(
@@ -82,6 +93,9 @@ impl State {
     ) -> Result<Option<Change>, StoreError> {
         if event.is_update() {
             self.relay.count_update();
+        }
+        if event.may_open_gap() {
+            self.invalidate_base_snapshots();
         }
         let (changes_cut, mut change) = (event.changes_cut(), None);
         match event {

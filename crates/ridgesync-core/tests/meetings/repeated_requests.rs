@@ -1,5 +1,6 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
+mod base_snapshots;
 mod random_histories;
 mod redirections;
 
@@ -1036,5 +1037,29 @@ fn a_moved_task_keeps_a_value_with_the_stamp_of_a_retry() {
         [MATE, TABLET, holder].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
         assert_eq!(fleet.hash_board(holder, 'Z'), fleet.hash_board(ARCHIVE, 'Z'));
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('Z', json!("done"))));
+    }
+}
+
+#[test]
+fn only_a_store_that_was_not_replaced_since_proves_its_own_copy_to_be_the_retry() {
+    for is_restored_again in [false, true] {
+        let (mut fleet, backup) = create_fleet();
+        let open_tablet = |fleet: &mut Fleet, store: MemoryStore, seed, lineage| {
+            let config =
+                ReplicaConfig { lineage, ..ReplicaConfig::new(DeviceId(TABLET as u32), false, seed) };
+            fleet.replicas[TABLET] = Replica::open(config, store).unwrap();
+        };
+        fleet.now.wall_s += 3_600;
+        let later_dated = commit_draw(&mut fleet);
+        fleet.run_meeting(TABLET, ARCHIVE, true);
+        open_tablet(&mut fleet, backup, 100, 1_000);
+        fleet.now.wall_s -= 1_800;
+        let earlier_dated = commit_draw(&mut fleet);
+        fleet.now.wall_s += 1_800;
+        let store = fleet.replicas[TABLET].store().clone();
+        open_tablet(&mut fleet, store, 101, 1_000 + u64::from(is_restored_again));
+        fleet.meet_all();
+        let void_dots = Vec::from_iter(fleet.replicas[ARCHIVE].view().excluded_dots().iter());
+        assert_eq!(void_dots, [if is_restored_again { later_dated } else { earlier_dated }]);
     }
 }

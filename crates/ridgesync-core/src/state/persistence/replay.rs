@@ -29,6 +29,7 @@ impl State {
     ) -> Result<(), StoreError> {
         let saved_boards = load_boards(format, store)?;
         self.restore_boards(&self.active().clone(), &saved_boards)?;
+        self.read_base_snapshots(store)?;
         let mut records = Vec::new();
         store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
         for (key, record) in records {
@@ -106,6 +107,7 @@ impl State {
             for event in format.take_events(&mut record, self)? {
                 if let Event::Persistence(PersistenceEvent::BoardsSaved(boards)) = &event {
                     self.restore_boards(boards, saved_boards)?;
+                    self.drop_base_snapshots(boards);
                 }
                 self.apply_event(event, store)?;
             }

@@ -60,6 +60,7 @@ impl State {
         for board in boards {
             self.write_board(board, store)?;
         }
+        self.write_base_snapshots(store)?;
         self.write_parts(store)
     }
 

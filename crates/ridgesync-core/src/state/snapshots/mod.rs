@@ -108,7 +108,12 @@ struct StagedIndex {
 pub(crate) enum SnapshotEvent {
     CutLearned(SnapshotCut),
     PieceStaged(BoardId, Piece),
-    Dropped { staged: BoardSet, retained: BoardSet },
+    Dropped {
+        staged: BoardSet,
+        retained: BoardSet,
+    },
+    /// The next event replaces these active boards by their base snapshots.
+    BasesRetained(SnapshotCut, Vec<(BoardId, Piece)>),
 }
 
 impl SnapshotEvent {
@@ -122,6 +127,13 @@ impl SnapshotEvent {
                 state.snapshots.stage_piece(board, piece);
             }
             Self::Dropped { staged, retained } => state.drop_snapshots(&staged, &retained),
+            Self::BasesRetained(snapshot_cut, pieces) => {
+                let cut_id = state.snapshots.insert_cut(snapshot_cut);
+                for (board, piece) in pieces {
+                    state.replacements.mark_retained(board, None);
+                    state.snapshots.retain_piece(board, Piece { cut_id, ..piece });
+                }
+            }
         }
     }
 }

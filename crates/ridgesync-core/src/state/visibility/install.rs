@@ -50,8 +50,8 @@ impl State {
         let mut consumed = installed.clone();
         if self.needs_rebase() {
             // A board that a stale device joins or rebuilds needs its snapshot again for the rebase.
-            let rebased =
-                sources.iter().filter(|(_, source)| *source != BoardSource::Log || !added.is_empty());
+            let is_local = |source| matches!(source, BoardSource::Log | BoardSource::Retained);
+            let rebased = sources.iter().filter(|(_, source)| !is_local(*source) || !added.is_empty());
             consumed = self.active().intersection(&rebased.map(|(board, _)| *board).collect());
         }
         self.drop_snapshots(&consumed, &installed);

@@ -1,5 +1,6 @@
 //! What a device shows: the visible cut, the boards at that cut, and what the next commit depends on.
 
+mod base_snapshots;
 mod detached;
 mod install;
 mod prepared_boards;
@@ -12,6 +13,7 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::base_snapshots::BaseSnapshots;
 pub(crate) use self::detached::DetachedCommits;
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::steps::LoadedStep;
@@ -49,6 +51,8 @@ pub(crate) struct Visibility {
     /// `boards` without the hidden ones, as of the last flush.
     #[serde(skip)]
     client_boards: BoardMap,
+    #[serde(skip)]
+    base_snapshots: BaseSnapshots,
     /// How often this run has lowered `cut`.
     #[serde(skip)]
     lowering_count: u64,

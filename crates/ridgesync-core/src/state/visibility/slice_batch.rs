@@ -13,6 +13,8 @@ use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
 pub(super) struct SliceBatch {
     /// The entries that have a slice in the batch.
     pub entries: Vec<(Stamp, Dot)>,
+    /// Whether any of them has a request hash.
+    pub has_request: bool,
     slices: Vec<Slice>,
     operations: Vec<u8>,
     dependencies: Vec<Dot>,
@@ -49,6 +51,7 @@ impl SliceBatch {
         for (board, operations) in entry.slices().filter(|(board, _)| filter.contains(*board)) {
             if self.slices.len() == slice_count {
                 self.entries.push((entry.stamp, entry.dot));
+                self.has_request |= entry.request_hash().is_some();
                 self.dependencies.extend(entry.dependencies());
             }
             let operations = exclusion.filter_slice(entry, board, operations);

@@ -177,6 +177,7 @@ impl State {
             prepared,
             ..
         } = step;
+        self.update_base_snapshots(batch.entries.len(), batch.has_request);
         self.extend_excluded(inputs.excluded);
         self.visibility.cut = self.visible().extend(&inputs.added);
         self.attach_visible_commits();

@@ -162,7 +162,7 @@ fn a_draw_from_a_retried_supply_counts_for_that_of_the_first_commit() {
     restore_from_snapshots(&mut fleet, &backup);
     commit_request(&mut fleet, TABLET, &request, "0");
     fleet.add(TABLET, "X");
-    assert_eq!(list_final_items(&mut fleet, "supply").len(), 1);
+    assert_eq!(list_final_items(&mut fleet, "supply").iter().filter(|(board, _)| *board == 'X').count(), 1);
     assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(42); 3]);
 }
 

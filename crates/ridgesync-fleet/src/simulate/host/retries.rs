@@ -31,10 +31,6 @@ impl<'a> Host<'a> {
 
     /// Sends each remembered request again, and records those that commit again.
     pub(super) fn repeat_requests(&mut self) {
-        // Tablets start from snapshots, so only an archive has the history from which a board can be computed again.
-        if !self.environment.scenario.devices.iter().any(|device| device.archive) {
-            return;
-        }
         for (index, request) in self.sent_requests.clone().into_iter().enumerate() {
             let Some((outcome, changes)) = self.send_request(request.event_index, &request.operations) else {
                 continue;
