@@ -39,7 +39,4 @@ never caught up. For such boards the check now skips the tasks of releases befor
 
 ## Left
 
-A repair or a later move that copied a move's key *before* the notice arrived keeps that move in effect. A void copy has no such
-limit, since its notice lists its versions. Nobody knows those of a lost entry.
-
 No cost was measured.

@@ -30,10 +30,12 @@ that stayed without its draw, and a write that lost to its author's earlier one 
 The first oracle required more than the manual promises. It now allows these outcomes:
 
 - A lost move is unlisted if the task has left the winner's board, or if another move has the same destination.
-- A written-off move, delete or value stays if a repair or a later move may have copied it. The rest of its transaction does not, so this is a weakness of write-offs.
+- A move that was reissued after a later write to its source is listed as lost, although that write's author had once shown it (seed 5703).
 - After any write-off, causal order is not checked, since the lost entry can be a repair that no client has seen.
 
 ## Left
 
-The model has no earlier release, acceptance or damaged store. Above the default seeds, about 1 in 700 with all triggers failed; those that were read had a write-off, and a lost move
-that is not listed or a written-off move that stays.
+The model has no earlier release, acceptance or damaged store.
+
+The oracle once allowed a written-off version that a repair or a move had copied. Without that allowance, 18 of about the first 1,700 seeds failed, and none since [lost versions](write-offs.md#versions-that-a-repair-or-a-move-has-copied) are excluded.
+Of the seeds 1646, 1808, 1842, 3199, 3493, 3539 and 7723, which had failed on earlier commits, the first failed just before that change, with an unlisted lost move. All pass with it.

@@ -51,7 +51,6 @@ The checker reports such a value as Atomic. No transaction was shown in part.
 ## Failures that were not traced
 
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.
-- The combined model's seeds 1646, 1808, 1842, 3199, 3493, 3539 and 7723 failed on earlier commits, and were not run again.
 - In one of ten upgrade audits, a tablet that probably still ran 0.5.0 exited with status -1.
 - The six cases `progress/*empt*_relay` have probably lost their trigger, since history no longer expires by age. They need a full relay budget.
 - From 0.3.0, `tablet-loss` (`needs_snapshots` after a complete meeting) and `damage` (a pending task differed) failed on `dacba6ca`, and `gateways-archive-loss` once failed to converge on reused ids.

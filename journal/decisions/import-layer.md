@@ -21,8 +21,19 @@ None of the rejected ones was built.
 
 A retry can find a counter begun that its first commit began. The two entries then differed by the tombstone, and both counted. The comparison of copies now skips it.
 
+## What a slot does not know
+
+A slot has only its latest create, so an import between two creates showed its fields. An `add` of an earlier release has no tombstone, so its counter was doubled.
+
+| Option | Verdict |
+|---|---|
+| Hide an import behind every other create | Rejected on paper. It drops the fields of an import that came first. |
+| Every create records its time in a reserved field | Rejected on paper: about 20 bytes for each item, and old slots lack it. |
+| Derive a marker in the merge | Rejected on paper. A difference does not say which release added to a counter, and an upgraded slot would differ from a replayed one. |
+| **An archive, or a tablet that knows of none, finds both in its log, and writes the marker in a repair** | Chosen. No format changes, and only slots with a merged import cause a search. |
+
+A tablet that receives all those writes before that repair shows the import's values until then.
+
 ## Left
 
-- A slot has only its latest create. With two concurrent creates and an import between them in time, the import still adds its other fields.
-- The conflict lists only the hidden values. Those that a write has overridden lose under any clocks, and history has them.
-- An `add` of an earlier release has no tombstone, so a counter that it began can still be doubled.
+The conflict lists only the hidden values. Those that a write has overridden lose under any clocks, and history has them.

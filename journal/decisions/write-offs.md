@@ -64,3 +64,38 @@ two edits in one second, a reissue gave the winner that its original gave. In 0.
 
 **Open: a share of repairs that follows a lost share** (`repairs_wait_for_lost_share`). No code was tried. Independent writers do not suffice, since each commit also depends on the one before.
 Each share would need the whole head set and dependencies by slot, and `unforwarded` assumes one order. An archive cannot write the gap off by itself: those entries may have been archived and followed by users' edits.
+
+## Versions that a repair or a move has copied
+
+A repair has the winning key of its task, and a move its values. If those came from an entry that was then written off, they stayed without the rest of its transaction. The combined
+model allowed that. Without the allowance, 18 of about 1,700 seeds failed: moves, deletes, values, and lost moves that were listed although they did not count.
+
+| Option | Verdict |
+|---|---|
+| The archive overrules the copy by a slightly higher stamp, as it corrects substitutes | Rejected on paper. Each late rival and each reissue needs another correction, and tablets show half of the reissue until it arrives. |
+| Drop every repair whose author had not heard of the write-off | Rejected on paper. Nobody knows the lost stamp, so that is every repair of the fleet, and moves still carry values. |
+| Write the copying entry off, and reissue it without the version | Rejected on paper. It needs the operator's signature, and two archives could reissue different contents under one dot. |
+| Each holder of a trimmed copy reports its stamps | Rejected on paper. Every lost entry would cause several notices and replacements, also if nothing copied it, and a snapshot leaves no trimmed copy. |
+| **A device with a whole log reports the versions that have no original, and boards exclude them like those of a void copy** | Chosen. The model passes 16,000 seeds. |
+
+- **The notice has a dot that no entry has, void in every cut.** My first design used the copying entry's dot, which can also be a void copy. The second used an empty entry of the archive, but a step could end between the copy and that entry.
+- **The search keeps no state.** Each flushed state has been searched, so only the versions gained since then count, and nearly all have their original in the new entries. Otherwise it reads the whole log, as the rebuild then does.
+  Only fleets with a write-off pay for it. That cost was not measured.
+- **A wrong report heals itself.** The original stays in its slot, and a repair carries it again. So the search does not wait for other missing entries.
+- **A task whose create is lost keeps none of its values,** also if a move has carried them. A task that was only edited never had them.
+- **An upgrade does not search.** A half transaction that 0.5.0 already shows stays, until an archive is rebuilt or refilled: users have worked with that state.
+
+Five regression cases and two tests had expected the task on the destination of the written-off move. Substitutes remain for a field that only the lost entry had set, and for logs with gaps.
+
+### What no rule on today's slots can close
+
+A tablet that has not heard of the write-off can still copy a version. If a rebased tablet receives that entry before any archive, it shows the version until the report
+(`unarchived_move_shows_written_off_value`). The author removes it from its own entries at its rebase, since its new snapshots lack the version.
+
+The receiver cannot. Let A store X and Z, and P store Y and Z. Both have joined by snapshots after the lost entry T, and P has rebased. A moves a task from X to Z, and meets only P from then on.
+
+1. In one history, T has written on Y and has set the task's value. Atomic forbids P to show that value.
+2. In another, T has written only on Y, and a saved entry has set the value in the same second. Saved requires P to show it, since a chain of meetings exists.
+
+A slot has stamps but no dots, and a write-off has a dot but no stamp, since nobody has T. With equal cuts, and a later entry as the head of X, A and P thus have the same data in both histories, and any rule breaks one promise. Holding the move back breaks Saved, for every
+move of every tablet that has not heard of the write-off. A dot in each version would tell the two apart for new writes. It changes slots, slices and every codec model, and was neither built nor measured.

@@ -28,5 +28,5 @@ sync_through(archive, editor)
 for lost_id in (move_id, draw_id) if IS_CONTROL else (move_id,):
     fleet.request_write_off(lost_id, archive)
 sync_through(archive, editor, must_complete=False)
-fields = archive.read_items(destination).get("task", {}).get("fields")
+fields = archive.read_items(source).get("task", {}).get("fields")
 check_condition(fields == {"crew": "C-7", "status": "done"}, f"the archive shows the task with {fields}")

@@ -41,6 +41,7 @@ mover.commit_operations(build_set(first, "task", b=2), build_move(first, "task",
 meet_archive(mover, editor)
 restore_and_write_off()
 meet_archive(editor, crew)
+crew.commit_operations(build_move(first, "task", second))
 crew.commit_operations(build_move(second, "task", first))
 meet_archive(crew, mover, editor)
 if not IS_CONTROL:

@@ -1,5 +1,5 @@
 """Expected: a field that a written-off transaction has set gets the value of an earlier, concurrent edit, also if that
-arrives after the write-off on a board that the task has left (B1, B2, O9, O11).
+arrives after the write-off (B1, B2, O9, O11).
 An earlier fix: the archive compares its substitute with the log only at its next start, so the edit is not shown.
 """
 
@@ -36,5 +36,5 @@ sync_through(archive, editor)
 sync_through(archive, late, editor)
 expected = {"priority": "high", "note": "Two dogs"}
 for node in (archive, late):
-    fields = node.read_items(destination)["task"]["fields"]
+    fields = node.read_items(source)["task"]["fields"]
     check_condition(fields == expected, f"{node.name} shows {fields}, expected {expected}")

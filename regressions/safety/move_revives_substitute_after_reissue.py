@@ -13,7 +13,7 @@ archive = fleet.add_node("archive", is_archive=True)
 first, second, third = (archive.create_board(name) for name in ("first", "second", "third"))
 archive.commit_operations(build_create(first, "task", {"priority": "low"}))
 mover, editor = add_holder(fleet, "mover", archive, first, second), add_holder(fleet, "editor", archive, first)
-crew = add_holder(fleet, "crew", archive, second, third)
+crew = add_holder(fleet, "crew", archive, first, second, third)
 backup = archive.create_backup()
 editor.commit_operations(build_set(first, "task", note="Two dogs"))
 lost_id = mover.commit_operations(
@@ -31,7 +31,7 @@ sync_through(archive, mover)
 print("after the reissue:", archive.read_items(second))
 if IS_CONTROL:
     crew.sync_with(archive)
-crew.commit_operations(build_move(second, "task", third))
+crew.commit_operations(build_move(second if IS_CONTROL else first, "task", third))
 sync_through(archive, crew, mover, editor)
 expected = {"priority": "urgent", "crew": 7, "note": "Two dogs"}
 for node in (archive, crew):

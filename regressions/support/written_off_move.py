@@ -4,9 +4,9 @@ import itertools
 
 from support.case import IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
-from support.fleet import Fleet
+from support.fleet import Fleet, Node
 from support.meetings import add_holder, complete_meeting
-from support.operations import build_create, build_draw, build_move, build_supply
+from support.operations import build_create, build_draw, build_move, build_set, build_supply
 
 
 class WrittenOffMove:
@@ -68,3 +68,37 @@ class WrittenOffMove:
         copies = [(name, task["fields"]) for name, task in tasks.items() if task]
         check_condition(len(copies) == 1, f"the task has the copies {copies}")
         return copies[0]
+
+
+class WrittenOffValue(WrittenOffMove):
+    """The lost transaction sets fields of `task`, draws 1 from `hose`, and creates `order` on B. `readers` join later."""
+
+    def __init__(self, *replica_sets: str) -> None:
+        super().__init__("AB")
+        (author,) = self.tablets
+        self.advance_clocks()
+        self.lost_id = author.commit_operations(
+            build_set(self.boards["A"], "task", title="Dispatched", crew=2),
+            build_draw(self.boards["A"], 1),
+            build_create(self.boards["B"], "order"),
+        )
+        self.meet_on_uplink(author)
+        self.readers = [self.fleet.add_node(f"reader-{index}") for index in range(len(replica_sets))]
+        for reader, names in zip(self.readers, replica_sets, strict=True):
+            reader.change_replica_set(join=[self.boards[name] for name in names])
+        self.meet_on_uplink(*self.readers)
+        self.restore_backups()
+
+    def write_off_value(self) -> None:
+        """Only the archive has the notice afterwards."""
+        self.meet_on_uplink(self.readers[0])
+        if not IS_CONTROL:
+            self.fleet.request_write_off(self.lost_id, self.archive)
+
+    def is_atomic(self, node: Node, board: str = "A") -> bool:
+        """Whether `node` shows the transaction both on `board` and in the task on C, or in neither."""
+        items, task = node.read_items(self.boards[board]), node.read_items(self.boards["C"]).get("task")
+        is_shown = "order" in items if board == "B" else items["hose"]["counters"]["count"] == 39
+        return task is not None and task["fields"] == (
+            {"title": "Dispatched", "crew": 2} if is_shown else {"title": "Line"}
+        )

@@ -43,6 +43,8 @@ pub(crate) struct CopyIndex {
     /// Each under its id. Boards apply a redirection if that is among their excluded dots.
     redirections: BTreeMap<Dot, Arc<Redirection>>,
     redirection_ids_by_item: HashMap<Vec<u8>, Vec<Dot>>,
+    /// The dots that stand for reports of lost versions. They are void in every cut.
+    lost_version_ids: DotSet,
 }
 
 impl CopyIndex {
@@ -79,8 +81,14 @@ impl CopyIndex {
             index.groups.push(ranks);
         }
         for notice in notices {
-            if let Notice::Redirection(redirection) = notice {
-                index.insert_redirection(redirection);
+            match notice {
+                Notice::Redirection(redirection) => index.insert_redirection(redirection),
+                Notice::LostVersions(versions) => {
+                    let copy = versions.to_copy();
+                    index.insert_description(copy.dot, &copy);
+                    index.lost_version_ids.insert_all(&DotSet::from_iter([copy.dot]));
+                }
+                _ => {}
             }
         }
         index
@@ -114,7 +122,7 @@ impl CopyIndex {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty()
+        self.groups.is_empty() && self.lost_version_ids.is_empty()
     }
 
     pub fn contains(&self, dot: Dot) -> bool {
@@ -137,8 +145,13 @@ impl CopyIndex {
             .max_by_key(|copy| copy.list_creates().filter(|write| write.birth != Birth::Unknown).count())
     }
 
-    /// The members of `dots` that are in `cut`, or are the id of a redirection whose entry is.
+    /// The members of `dots` that boards at `cut` can exclude: [`CopyIndex::select_entries`], and the ids of lost versions.
     pub fn select_in_cut(&self, dots: &DotSet, cut: &DotSet) -> DotSet {
+        self.select_entries(dots, cut).union(&dots.intersection(&self.lost_version_ids))
+    }
+
+    /// The members of `dots` that are in `cut`, or are the id of a redirection whose entry is.
+    pub fn select_entries(&self, dots: &DotSet, cut: &DotSet) -> DotSet {
         let redirections =
             self.redirections.iter().filter(|(id, other)| dots.contains(**id) && cut.contains(other.dot));
         dots.intersection(cut).union(&redirections.map(|(id, _)| *id).collect())
@@ -166,7 +179,7 @@ impl CopyIndex {
         })
     }
 
-    /// The void copies among the dots for which `is_in_cut` holds, and the ids of the redirections that then apply.
+    /// The void copies among the dots for which `is_in_cut` holds, and the ids of the redirections that then apply and of all lost versions.
     pub fn find_void_dots(&self, is_in_cut: impl Fn(Dot) -> bool) -> DotSet {
         let mut void_dots = Vec::new();
         for ranks in &self.groups {
@@ -183,7 +196,7 @@ impl CopyIndex {
                 && is_in_cut(counted_dot)
                 && !void_dots.contains(counted_dot)
         });
-        void_dots.union(&applied.map(|(id, _)| *id).collect())
+        void_dots.union(&applied.map(|(id, _)| *id).collect()).union(&self.lost_version_ids)
     }
 
     /// The copies that make `dot` void, the least first.
@@ -205,7 +218,12 @@ impl CopyIndex {
     /// Whether `slots` of `board` can depend on the exclusion of any of `dots`.
     pub fn affects_board(&self, dots: &DotSet, board: BoardId, slots: &BoardState) -> bool {
         self.list_boards(dots).any(|other| other == board)
-            || self.has_written_slot(dots, (board, slots), |_, _| true)
+            || self.has_written_slot(&dots.difference(&self.lost_version_ids), (board, slots), |_, _| true)
+            || self.has_written_slot(
+                &dots.intersection(&self.lost_version_ids),
+                (board, slots),
+                |slot, stamp| slot.parse().has_version_from(stamp),
+            )
     }
 
     /// Whether `predicate` holds for any of `slots` whose item one of `dots` writes, and the stamp of that write.

@@ -8,6 +8,7 @@ mod comparison;
 mod corrections;
 mod exclusion;
 mod index;
+mod lost_versions;
 mod redirection;
 
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ pub(crate) use self::comparison::is_same_request;
 pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correction_hashes};
 pub(crate) use self::exclusion::Exclusion;
 pub(crate) use self::index::CopyIndex;
+pub use self::lost_versions::LostVersions;
 pub use self::redirection::Redirection;
 pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
 use crate::items::{Birth, Effect, ItemKey, SliceOperation, find_wall_s, parse_slice};
@@ -64,11 +66,7 @@ impl RequestCopy {
     /// Describes the whole `entry`.
     pub(crate) fn new(entry: EntryRef<'_>) -> Self {
         let mut copy = Self::with_all_ids(entry);
-        if copy.writes.len() > MAX_LISTED_ID_COUNT {
-            copy.writes.iter_mut().for_each(|write| write.id = None);
-            copy.writes.sort();
-            copy.writes.dedup();
-        }
+        shorten_writes(&mut copy.writes);
         copy
     }
 
@@ -99,6 +97,15 @@ impl RequestCopy {
 
     fn list_creates(&self) -> impl Iterator<Item = &ItemWrite> {
         self.writes.iter().filter(|write| write.is_create())
+    }
+}
+
+/// Removes the ids from `writes` if they are too many for a notice.
+fn shorten_writes(writes: &mut Vec<ItemWrite>) {
+    if writes.len() > MAX_LISTED_ID_COUNT {
+        writes.iter_mut().for_each(|write| write.id = None);
+        writes.sort();
+        writes.dedup();
     }
 }
 

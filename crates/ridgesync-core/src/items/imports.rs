@@ -1,13 +1,14 @@
 //! Imports: a layer of values below all ordinary writes (journal/decisions/import-layer.md).
 //!
 //! An import skips the items that exist. If an earlier create had not reached its device, reads hide its layer instead.
+//! A slot has only its latest create, and no mark of a counter that an earlier release began. A repair adds both from the log.
 
 use std::collections::BTreeMap;
 
-use super::reserved_names::format_counter_marker;
+use super::reserved_names::{IGNORED_IMPORT_FIELD, format_counter_marker};
 use super::value::to_str;
-use super::{Conflict, Counter, Slot, SlotData};
-use crate::Stamp;
+use super::{Conflict, Content, Counter, Effect, LoggedOperation, Slot, SlotData, StampedField, ValueRef};
+use crate::{BoardId, Stamp};
 
 /// The stamps of imports have these counters in each of the seconds 1 to 512. Second 0 marks a slot without a create, or the
 /// substitute for a written-off one. Under earlier releases, a clock that was reset to 1970 issued the other counters.
@@ -35,6 +36,13 @@ impl Stamp {
     /// This stamp, or the wall time of its import.
     pub fn resolve_import_time(self) -> Self {
         self.to_layer_time().or_else(|| self.to_import_index()).map_or(self, Self::from_seconds)
+    }
+
+    /// Whether this is the stamp of an import which loses to a `create` with no later wall time.
+    #[inline]
+    fn is_hidden_by(self, create: Self) -> bool {
+        self < create
+            && self.to_layer_time().is_some_and(|wall_s| create.resolve_import_time().wall_s() <= wall_s)
     }
 
     /// The inverse of [`Stamp::from_import_time`].
@@ -71,14 +79,81 @@ impl Slot {
     }
 }
 
+/// Whether the log can show that `slot` on `board` has values of an import that must be hidden, unless it has been searched for
+/// the `earlier` state of that slot. Every create has an operation on the board of its item's birth.
+pub(crate) fn may_show_ignored_import<'a>(
+    (board, slot): (BoardId, &Slot),
+    get_earlier: impl FnOnce() -> Option<&'a Slot>,
+) -> bool {
+    if slot.key().birth.board().is_some_and(|birth_board| birth_board != board)
+        || slot.tallies().slice_count < 2
+    {
+        return false;
+    }
+    let data = slot.parse();
+    let has_other_creates = |earlier: &Slot| {
+        let earlier = earlier.parse();
+        (
+            earlier.tallies.task_balance,
+            earlier.tallies.supply_balance,
+            earlier.content.created,
+            &earlier.locations,
+        ) != (data.tallies.task_balance, data.tallies.supply_balance, data.content.created, &data.locations)
+    };
+    data.list_imported_counters().next().is_some()
+        || (data.list_shown_imports().next().is_some() && get_earlier().is_none_or(has_other_creates))
+}
+
+/// The repair that hides the imported values of `slot` which `log`, the operations on its key, shows to be ignored.
+pub(crate) fn build_import_repair(slot: &Slot, log: &[LoggedOperation<'_>]) -> Option<Vec<u8>> {
+    let mut data = slot.parse();
+    let creates = log.iter().filter(|logged| matches!(logged.operation.effect, Effect::Create { .. }));
+    let is_hidden = |import: &Stamp| creates.clone().any(|create| import.is_hidden_by(create.stamp));
+    let hidden_import = data.list_shown_imports().filter(is_hidden).max();
+    let mut markers = Vec::from_iter(hidden_import.map(|stamp| (IGNORED_IMPORT_FIELD.to_vec(), stamp)));
+    let own_marker =
+        hidden_import.map(|stamp| StampedField::new(IGNORED_IMPORT_FIELD, stamp, ValueRef::Null));
+    data.content.merge_fields(BoardId::default(), own_marker.into_iter());
+    for counter in data.list_imported_counters() {
+        // An earlier release records no facts, and never receives an import of the layer.
+        let addition = log.iter().filter(|logged| logged.operation.facts.is_none()).find(|logged| {
+            matches!(&logged.operation.effect, Effect::Create { deltas, .. } | Effect::Update { deltas, .. }
+                if deltas.iter().any(|delta| delta.name == counter.name))
+        });
+        markers.extend(addition.map(|logged| (format_counter_marker(counter.name), logged.stamp)));
+    }
+    let mut content = Content::default();
+    let fields = markers.iter().map(|(name, stamp)| StampedField::new(name, *stamp, ValueRef::Null));
+    content.merge_fields(BoardId::default(), fields).then(|| data.encode_repair(content))
+}
+
 impl<'a> SlotData<'a> {
     /// Whether `stamp` is that of an import which lost to a create with no later wall time.
     #[inline]
     pub fn hides_import(&self, stamp: Stamp) -> bool {
-        let created = self.content.created;
-        stamp
-            .to_layer_time()
-            .is_some_and(|wall_s| stamp < created && created.resolve_import_time().wall_s() <= wall_s)
+        self.has_merged_import(stamp)
+            && (stamp.is_hidden_by(self.content.created)
+                || self.content.get_stamp(IGNORED_IMPORT_FIELD) >= Some(stamp))
+    }
+
+    /// Whether `stamp` is that of an import which lost to another create.
+    #[inline]
+    fn has_merged_import(&self, stamp: Stamp) -> bool {
+        stamp < self.content.created && stamp.to_layer_time().is_some()
+    }
+
+    /// The stamps of the values that count although their import lost to another create.
+    fn list_shown_imports(&self) -> impl Iterator<Item = Stamp> {
+        let stamps = self.content.registers(BoardId::default()).map(|field| field.stamp);
+        (stamps.chain(self.counters.iter().map(|counter| counter.initial_stamp)))
+            .filter(|stamp| self.has_merged_import(*stamp) && !self.hides_import(*stamp))
+    }
+
+    /// The counters that keep the initial value of a hidden import.
+    fn list_imported_counters(&self) -> impl Iterator<Item = &Counter<'a>> {
+        self.counters.iter().filter(|counter| {
+            self.hides_import(counter.initial_stamp) && self.find_shown_counter(counter) == Some(**counter)
+        })
     }
 
     #[inline]

@@ -22,6 +22,9 @@ pub(super) const MERGED_FIELD: &[u8] = b"\0merged";
 /// A tombstone with this name says that an archive has replaced a written-off value of the item.
 pub(super) const SUBSTITUTE_FIELD: &[u8] = b"\0substitute";
 
+/// A tombstone with this name has the stamp of the earliest import that another create of the item precedes.
+pub(super) const IGNORED_IMPORT_FIELD: &[u8] = b"\0ignored_import";
+
 /// A tombstone with this prefix and the hash of a name says that an `add` began that counter at 0.
 const COUNTER_PREFIX: &[u8] = b"\0counter:";
 
@@ -54,7 +57,7 @@ pub(super) fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
 /// Whether `name` is one of the reserved names of this module.
 #[inline]
 pub(super) fn is_version_marker(name: &[u8]) -> bool {
-    [MERGED_FIELD, SUBSTITUTE_FIELD].contains(&name)
+    [MERGED_FIELD, SUBSTITUTE_FIELD, IGNORED_IMPORT_FIELD].contains(&name)
         || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
 }
 
@@ -65,7 +68,7 @@ pub(super) fn format_former_birth(birth: Birth) -> Vec<u8> {
 
 /// Whether the register `name` only tells a task without a birth from others, or relates it to them.
 pub(super) fn is_identity_marker(name: &[u8]) -> bool {
-    name != SUBSTITUTE_FIELD && is_version_marker(name)
+    ![SUBSTITUTE_FIELD, IGNORED_IMPORT_FIELD].contains(&name) && is_version_marker(name)
 }
 
 /// Whether a merge can remove the register `name`. Every other register of a slot only grows.

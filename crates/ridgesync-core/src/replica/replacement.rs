@@ -19,7 +19,9 @@ impl<S: Store> Replica<S> {
         let Some((boards, added)) = rebase.or_else(|| plan_at_visible_cut(state)) else {
             return self.replace_from_base_snapshots();
         };
-        if !is_rebase && self.postpone_replacement(&boards)? {
+        if (!is_rebase && self.postpone_replacement(&boards)?)
+            || self.report_replayed_versions(&boards, &added)?
+        {
             return Ok(true);
         }
         let truncated = self.find_truncated_snapshots(&boards, &added)?;

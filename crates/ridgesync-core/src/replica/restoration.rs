@@ -2,6 +2,7 @@
 //! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
 //! that work for which its boards suffice.
 
+mod lost_versions;
 mod redirections;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,10 +11,10 @@ use self::redirections::RedirectionSearch;
 use super::Replica;
 use crate::causality::select_outside_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_orphan_repair,
-    build_restoration, build_undeletion, build_value_restoration, can_identify_orphan, find_overruled_delete,
-    has_substituted_copy, is_orphan, may_have_unmarked_substitute, needs_restoration, parse_slice,
-    visit_changed_slots,
+    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_import_repair,
+    build_orphan_repair, build_restoration, build_undeletion, build_value_restoration, can_identify_orphan,
+    find_overruled_delete, has_substituted_copy, is_orphan, may_have_unmarked_substitute,
+    may_show_ignored_import, needs_restoration, parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time};
@@ -78,12 +79,13 @@ impl<S: Store> Replica<S> {
         if self.restoration.write_offs != *self.state.notices().applied_write_offs() {
             self.restoration.reset(self.state.notices().applied_write_offs().clone());
         }
-        Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
+        Ok(self.exclude_lost_versions()? || self.examine_changed_slots(now)? || self.restore_slots(now)?)
     }
 
     /// Restores what the staged changes need, so that an archive shows a conflict with its outcome. It does not continue a
     /// search of a long log, which would delay every commit.
     pub(super) fn restore_staged_slots(&mut self) -> Result<(), StoreError> {
+        self.exclude_lost_versions()?;
         self.redirect_operations()?;
         if let Some(wall_s) = self.state.freshness().wall_s().filter(|_| self.restoration.search.is_none()) {
             let now = Time { wall_s, ..Time::default() };
@@ -124,7 +126,10 @@ impl<S: Store> Replica<S> {
                     && (needs_restoration(&boards, board, slot)
                         || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot)))
             };
-            if needs_log || (has_write_offs && self.find_overruled_delete((board, slot.key())).is_some()) {
+            if needs_log
+                || may_show_ignored_import((board, slot), get_earlier_slot)
+                || (has_write_offs && self.find_overruled_delete((board, slot.key())).is_some())
+            {
                 self.restoration.queued.push(get_slot_key());
             }
             if is_orphan {
@@ -199,6 +204,7 @@ impl<S: Store> Replica<S> {
             let is_log_complete =
                 is_log_complete || self.has_all_operations(key, search.list_operations(&id));
             self.undelete_item((board, key), &log, now)?;
+            self.hide_ignored_import((board, key), &log, now)?;
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration = self.build_next_restoration((board, key), &log, is_log_complete);
                 if restoration.slices.is_empty() {
@@ -263,6 +269,23 @@ impl<S: Store> Replica<S> {
             self.restoration.deferred.push((key.id.to_vec(), key.birth, board));
         }
         if slices.is_empty() { Ok(()) } else { self.append_restoration(&mut slices, now) }
+    }
+
+    /// Hides the imported values in the slot of `key` on `board` that an operation in `log` makes ignored.
+    fn hide_ignored_import(
+        &mut self,
+        (board, key): (BoardId, ItemKey<'_>),
+        log: &[LoggedOperation<'_>],
+        now: Time,
+    ) -> Result<(), StoreError> {
+        let Some(slot) = self.state.boards().get(&board).and_then(|slots| slots.get_slot_by_key(key)) else {
+            return Ok(());
+        };
+        if !self.is_log_complete() && may_show_ignored_import((board, slot), || None) {
+            self.restoration.deferred.push((key.id.to_vec(), key.birth, board));
+        }
+        build_import_repair(slot, log)
+            .map_or(Ok(()), |slice| self.append_restoration(&mut [(board, slice)], now))
     }
 
     /// The next entry that the slot `target` needs. `log` has the operations on its key.

@@ -141,6 +141,24 @@ fn an_import_adds_fields_only_to_an_item_that_is_created_later() {
 }
 
 #[test]
+fn an_import_between_two_creates_is_ignored() {
+    for (replica_sets, write_first, destination) in [
+        (["*", "XY", "XY"], create_item as fn(&mut Fleet, usize, serde_json::Value), 'X'),
+        (["*", "XY", "XY"], import_item, 'Y'),
+        (["XY", "XY", "XY"], create_item, 'Y'),
+    ] {
+        let mut fleet = Fleet::new(&replica_sets);
+        write_first(&mut fleet, 0, json!({"fields": {"status": "new"}}));
+        import_item(&mut fleet, 1, json!({"fields": {"status": "open", "crew": 7}}));
+        create_item(&mut fleet, 2, json!({"fields": {"status": "done"}}));
+        let [board, to] = ['X', destination].map(|name| fleet.boards[&name]);
+        fleet.commit(2, json!([{"op": "move", "board": board, "item": "pump", "to": to}]));
+        let expected = json!([{"status": "done"}, {}, [[{"crew": 7}, {}]]]);
+        assert_eq!(read_outcome(&mut fleet, destination), expected);
+    }
+}
+
+#[test]
 fn an_ignored_import_stays_hidden_and_accepted_after_a_move() {
     let mut fleet = Fleet::new(&["*", "XY"]);
     let [board, destination] = ['X', 'Y'].map(|name| fleet.boards[&name]);

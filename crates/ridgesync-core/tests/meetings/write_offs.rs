@@ -246,7 +246,7 @@ fn list_copies(fleet: &Fleet, device: usize) -> serde_json::Value {
 }
 
 #[test]
-fn a_written_off_move_takes_only_its_own_values_along_and_its_reissue_brings_them_back() {
+fn a_repair_does_not_keep_a_written_off_move_and_its_reissue_brings_its_values_back() {
     [TABLET, AUTHOR].into_iter().for_each(check_reissue_of_move);
 }
 
@@ -274,10 +274,10 @@ fn check_reissue_of_move(first_uploader: usize) {
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
     assert_eq!(
         list_copies(&fleet, TABLET),
-        json!({"Y": {"title": "Cut line", "status": "open", "note": "Dogs"}})
+        json!({"X": {"title": "Cut line", "status": "open", "note": "Dogs"}})
     );
 
-    fleet.commit(TABLET, json!([{"op": "move", "board": y, "item": "task", "to": z}]));
+    fleet.commit(TABLET, json!([{"op": "move", "board": x, "item": "task", "to": z}]));
     (0..2).for_each(|_| _ = fleet.run_meeting(first_uploader, ARCHIVE, false));
     fleet.meet_all();
     let expected = json!({"Z": {"title": "Cut line", "status": "done", "crew": 7, "note": "Dogs"}});
@@ -356,7 +356,7 @@ fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_val
     for (device, priority) in [(TABLET, "low"), (late, "high")] {
         fleet.run_meeting(device, ARCHIVE, false);
         let view = fleet.replicas[ARCHIVE].view();
-        let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
+        let task = view.get_board(source).unwrap().get_item(source, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
     }
 }
@@ -487,5 +487,86 @@ fn a_reissue_gives_the_values_that_its_original_would_have_given() {
             }))
         });
         assert_eq!((&actual, expected[0].1), (&expected, 37));
+    }
+}
+
+/// The author sets `crew` of a task on X and adds 1 to X and Y. The tablet shows that, and the archive loses it.
+fn lose_value(other_replica_sets: &[&str]) -> (Fleet, Dot) {
+    let mut fleet = Fleet::new(&[&["XY", "XZ", "*"], other_replica_sets].concat());
+    let [x, y] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"crew": 7}}]));
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let build_add =
+        |board| json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1});
+    let set = json!({"op": "set", "board": x, "item": "task", "fields": {"crew": 8, "note": "lost"}});
+    let lost = fleet.commit(AUTHOR, json!([set, build_add(x), build_add(y)]));
+    [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    (fleet, lost)
+}
+
+fn move_task(fleet: &mut Fleet, device: usize, from: char, to: char) {
+    let [board, to] = [from, to].map(|name| fleet.boards[&name]);
+    fleet.commit(device, json!([{"op": "move", "board": board, "item": "task", "to": to}]));
+}
+
+#[test]
+fn a_move_carries_a_written_off_value_only_once_that_is_reissued() {
+    for is_move_late in [false, true] {
+        let (mut fleet, lost) = lose_value(&[]);
+        if !is_move_late {
+            move_task(&mut fleet, TABLET, 'X', 'Z');
+        }
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        write_off(&mut fleet, ARCHIVE, lost);
+        if is_move_late {
+            fleet.restart(ARCHIVE);
+            move_task(&mut fleet, TABLET, 'X', 'Z');
+        }
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        let read_state = |fleet: &Fleet, device| (list_copies(fleet, device), fleet.get_count(device, 'X'));
+        for device in [TABLET, ARCHIVE] {
+            assert_eq!(read_state(&fleet, device), (json!({"Z": {"crew": 7}}), Some(0)));
+        }
+        fleet.meet_all();
+        for device in [TABLET, ARCHIVE] {
+            assert_eq!(read_state(&fleet, device), (json!({"Z": {"crew": 8, "note": "lost"}}), Some(1)));
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_with_a_lost_version_is_not_shown_after_its_notice() {
+    let ((mut fleet, lost), reader, joiner) = (lose_value(&["XZ", ""]), 3, 4);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(reader, ARCHIVE, false);
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    fleet.run_meeting(TABLET, reader, true);
+    let deliveries = fleet.replicas[reader].view().create_bootstrap(&[fleet.boards[&'Z']]);
+    [TABLET, joiner].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
+    fleet.change_replica_set(joiner, "Z", "");
+    apply_deliveries(&mut fleet.replicas[joiner], deliveries, fleet.now).unwrap();
+    assert_eq!(fleet.get_count(joiner, 'Z'), None);
+    for device in [joiner, reader] {
+        fleet.run_meeting(device, ARCHIVE, true);
+        assert_eq!(list_copies(&fleet, device), json!({"Z": {"crew": 7}}));
+    }
+}
+
+#[test]
+fn a_tablet_that_rebases_at_a_mate_removes_a_written_off_value_from_its_own_move() {
+    let ((mut fleet, lost), mate) = (lose_value(&["XZ"]), 3);
+    let x = fleet.boards[&'X'];
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(mate, ARCHIVE, false);
+    fleet.commit(TABLET, json!([{"op": "set", "board": x, "item": "task", "fields": {"note": "own"}}]));
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    let expected = (json!({"Z": {"crew": 7, "note": "own"}}), Some(0));
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, mate, true));
+    for device in [TABLET, mate] {
+        assert_eq!((list_copies(&fleet, device), fleet.get_count(device, 'X')), expected, "device {device}");
     }
 }

@@ -56,8 +56,11 @@ impl TryFrom<&SignedNotice> for NoticeRequest {
                 last: range.last_dot(),
                 signature,
             },
-            Notice::Duplicates { .. } | Notice::ProvenRetry { .. } | Notice::Redirection(_) => {
-                let message = "notice reports a repeated request: expected a revocation or a write-off";
+            Notice::Duplicates { .. }
+            | Notice::ProvenRetry { .. }
+            | Notice::Redirection(_)
+            | Notice::LostVersions(_) => {
+                let message = "notice is the report of a device: expected a revocation or a write-off";
                 return Err(crate::Error::InvalidArgument(message.to_owned()));
             }
         })

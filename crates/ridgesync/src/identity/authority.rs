@@ -126,7 +126,8 @@ fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedN
         Notice::WriteOff { .. }
         | Notice::Duplicates { .. }
         | Notice::ProvenRetry { .. }
-        | Notice::Redirection(_) => {}
+        | Notice::Redirection(_)
+        | Notice::LostVersions(_) => {}
     }
     let signature = authority.key().sign(&notice.to_bytes()).expect("Ed25519 signing cannot fail");
     Ok(SignedNotice { notice, signature })

@@ -1,11 +1,11 @@
-//! Orders of the fleet's operator, and reports of repeated requests. They travel outside the causal order, first in every meeting.
+//! Orders of the fleet's operator, and reports of repeated requests and lost versions. They travel outside the causal order, first in every meeting.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::duplicates::Redirection;
-use crate::{DeviceId, Dot, DotRange, RequestCopy};
+use crate::duplicates::{LostVersions, Redirection};
+use crate::{DeviceId, Dot, DotRange, DotSet, RequestCopy};
 
 /// An order that the fleet authority signs, or a report that any device can issue.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub enum Notice {
     },
     /// Some operations are on the items of a copy, which differ from those of another copy.
     Redirection(Arc<Redirection>),
+    /// Moves or repairs have copied versions from written-off entries.
+    LostVersions(Arc<LostVersions>),
 }
 
 impl Notice {
@@ -52,12 +54,18 @@ impl Notice {
         if let Self::Duplicates { copies } = self { Some(copies) } else { None }
     }
 
+    /// Whether a device with `write_offs` acts on it.
+    pub(crate) fn is_effective(&self, write_offs: &DotSet) -> bool {
+        !matches!(self, Self::LostVersions(versions) if !versions.is_effective(write_offs))
+    }
+
     /// Whether the notice is within its limits.
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Revocation { .. } => true,
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),
             Self::ProvenRetry { dot } => dot.is_valid(),
+            Self::LostVersions(versions) => versions.is_valid(),
             Self::Redirection(redirection) => redirection.is_valid(),
             Self::WriteOff { range } => {
                 range.is_valid() && range.last - range.first < Self::MAX_WRITE_OFF_COUNT

@@ -36,7 +36,8 @@ impl State {
         self.replacements.void_copies.index.get_or_init(|| {
             let (write_offs, reissued_dots) =
                 (self.notices.collect_write_offs(), LazyCell::new(|| self.notices.compute_reissued_dots()));
-            CopyIndex::new(Vec::from_iter(self.notices.all().keys()).into_iter(), |mut dot| {
+            let notices = self.notices.all().keys().filter(|notice| notice.is_effective(&write_offs));
+            CopyIndex::new(Vec::from_iter(notices).into_iter(), |mut dot| {
                 // A reissue can be written off in turn.
                 while write_offs.contains(dot) {
                     dot = reissued_dots.get_dot(dot);
@@ -72,7 +73,7 @@ impl State {
     /// The copies that the active boards exclude once `added` has entered the visible cut by a step.
     pub(in crate::state) fn find_excluded_after(&self, added: &DotSet) -> DotSet {
         let (index, void_dots) = (self.get_copy_index(), self.find_void_dots_with(added));
-        let entering = index.select_in_cut(&void_dots, &added.difference(self.visibility.detached_dots()));
+        let entering = index.select_entries(&void_dots, &added.difference(self.visibility.detached_dots()));
         index.remove_early_redirections(self.replacements.void_copies.excluded.union(&entering))
     }
 

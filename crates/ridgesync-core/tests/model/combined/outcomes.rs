@@ -103,19 +103,7 @@ impl ItemHistory<'_> {
             winners.contains(&shown)
                 || winners.contains(&None) && has_uncounted && counted.any(follows_delete)
         };
-        // A repair can have copied a move or a delete before it was written off.
-        let is_copied = self.writes.iter().any(|(commit, write)| {
-            let is_beaten = self
-                .list_counted(&write.register)
-                .iter()
-                .any(|(winner, _)| self.must_beat(*winner, *commit, &write.register));
-            let has_conflict = self.writes.iter().any(|(other, _)| self.is_concurrent(*commit, *other));
-            (write.register == Register::Location && write.value == shown)
-                && (self.history.is_written_off(*commit) && has_conflict && !is_beaten)
-        });
-        (is_allowed || is_copied)
-            .then_some(())
-            .ok_or_else(|| format!("location: expected one of {winners:?}"))
+        is_allowed.then_some(()).ok_or_else(|| format!("location: expected one of {winners:?}"))
     }
 
     fn check_field(&self, name: &str, shown: Option<&Value>) -> Result<(), String> {
@@ -128,19 +116,9 @@ impl ItemHistory<'_> {
         }
         let hides_imports =
             |create: &usize| imports.iter().all(|import| commits[*create].clock_s < commits[*import].clock_s);
-        if name == IMPORTED_FIELD && !creates.is_empty() && creates.iter().all(hides_imports) {
+        if name == IMPORTED_FIELD && creates.iter().any(hides_imports) {
             allowed = vec![None];
         }
-        // A move can have carried a written-off value.
-        let carried = self.writes.iter().filter(|(commit, write)| {
-            let is_lost = self.history.is_written_off(*commit) && !self.counted.contains(commit);
-            let is_beaten = self
-                .list_counted(&register)
-                .iter()
-                .any(|(winner, _)| self.must_beat(*winner, *commit, &register));
-            write.register == register && is_lost && self.has_moved() && !is_beaten
-        });
-        allowed.extend(carried.map(|(_, write)| write.value.clone()));
         allowed
             .contains(&shown.cloned())
             .then_some(())
@@ -172,14 +150,18 @@ impl ItemHistory<'_> {
                     write.register == Register::Location && self.is_concurrent(commit, *other)
                 })
             };
-            let written_off = self
-                .writes
-                .iter()
-                .filter(|(commit, write)| is_move(write) && self.history.is_written_off(*commit));
-            if !moves()
-                .chain(written_off)
-                .any(|(commit, write)| leads_to(write, destination) && has_rival(*commit))
-            {
+            // A write that was made while the move was written off is concurrent with its reissue.
+            let is_overtaken = |commit: usize| {
+                let later = locations.iter().filter(|(other, _)| *other > commit);
+                let mut requests =
+                    later.map(|(other, _)| &self.history.requests[commits[*other].request]).peekable();
+                self.history.is_written_off(commit)
+                    && requests.peek().is_some()
+                    && requests.all(|request| !request.boards.contains(destination))
+            };
+            if !moves().any(|(commit, write)| {
+                leads_to(write, destination) && (has_rival(*commit) || is_overtaken(*commit))
+            }) {
                 return Err(format!("listed move: no move to {destination} has a concurrent move or delete"));
             }
         }

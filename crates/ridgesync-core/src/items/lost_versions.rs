@@ -1,0 +1,153 @@
+//! Lost versions: the values and location keys of a task that only a move or a repair has brought into the log. The entry that
+//! wrote them is written off, so boards that showed them would show a part of its transaction.
+
+use foldhash::HashSet;
+use smallvec::SmallVec;
+
+use super::expiry::FINAL_DELETE_FIELD;
+use super::repair_scope::RepairScope;
+use super::reserved_names::is_version_marker;
+use super::restoration::{is_write_back, list_versions};
+use super::{
+    BoardMap, Effect, ItemKey, LoggedOperation, Register, ValueRef, parse_slice, visit_changed_slots,
+};
+use crate::{BoardId, EntryRef, Stamp};
+
+/// What a write with some stamp gives a task.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Write<'a> {
+    /// `None` is a delete.
+    Location(Option<BoardId>),
+    /// The value is `None` if it is absent.
+    Field(&'a [u8], Option<ValueRef<'a>>),
+}
+
+type Version<'a> = (Stamp, Write<'a>);
+
+/// The versions that tasks have gained between two states of the boards, and whose original has not been found.
+pub(crate) struct VersionSearch<'a> {
+    boards: &'a BoardMap,
+    earlier: &'a BoardMap,
+    hasher: foldhash::quality::FixedState,
+    /// Of each version and the id of its task. Translation can change the birth. All tasks of an archive must fit in memory.
+    hashes: HashSet<u64>,
+}
+
+impl<'a> VersionSearch<'a> {
+    /// `earlier` must have no lost version.
+    pub fn new(boards: &'a BoardMap, earlier: &'a BoardMap) -> Self {
+        let mut search = Self { boards, earlier, hasher: Default::default(), hashes: HashSet::default() };
+        let mut hashes = HashSet::default();
+        search.visit_new_versions(|_, key, version| _ = hashes.insert(search.hash_version(key.id, version)));
+        search.hashes = hashes;
+        search
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.hashes.is_empty()
+    }
+
+    /// Removes the versions that a client has written in `entry`, and those that it carries if `includes_copies`.
+    pub fn remove_versions(&mut self, entry: EntryRef<'_>, includes_copies: bool) {
+        for (board, slice) in entry.slices() {
+            for operation in parse_slice(slice) {
+                let logged = LoggedOperation::new(board, entry.stamp, operation);
+                for version in list_originals(&logged).chain(list_copies(&logged).filter(|_| includes_copies))
+                {
+                    self.hashes.remove(&self.hash_version(logged.operation.item, version));
+                }
+            }
+        }
+    }
+
+    /// Calls `visit` with the stamp of each remaining version, and the board and the key of a slot of its task.
+    pub fn visit_remaining(&self, mut visit: impl FnMut(BoardId, ItemKey<'_>, Stamp)) {
+        self.visit_new_versions(|board, key, version| {
+            if self.hashes.contains(&self.hash_version(key.id, version)) {
+                visit(board, key, version.0);
+            }
+        });
+    }
+
+    fn hash_version(&self, id: &[u8], version: Version<'_>) -> u64 {
+        std::hash::BuildHasher::hash_one(&self.hasher, (id, version))
+    }
+
+    fn visit_new_versions(&self, mut visit: impl FnMut(BoardId, ItemKey<'_>, Version<'_>)) {
+        visit_changed_slots(self.boards, self.earlier, |board, slot| {
+            let key = slot.key();
+            let Some(birth_board) = key.birth.board().filter(|_| !key.birth.is_untranslated()) else {
+                return;
+            };
+            let [current, earlier] = [self.boards, self.earlier]
+                .map(|boards| RepairScope::new(boards, [birth_board, board].into_iter(), key));
+            // Only an archive writes at second 0, to create an item again or to exceed a stamp by the least amount.
+            let is_new = |version: &Version<'_>| version.0.wall_s() > 0 && !earlier.has_version(*version);
+            current.list_effective_versions().filter(is_new).for_each(|version| visit(board, key, version));
+        });
+    }
+}
+
+impl<'a> RepairScope<'a> {
+    /// The winning key, the moves that are listed as lost, and the winning version of each field.
+    fn list_effective_versions(&self) -> impl Iterator<Item = Version<'a>> {
+        let winner = self.find_winner().map(|key| (key.stamp, Write::Location(key.board)));
+        let marks = self.slots().iter().flat_map(|(_, slot)| slot.lost_moves.list_marks());
+        let slots = self.slots().iter();
+        let mut registers: SmallVec<[Register<'a>; 16]> =
+            slots.flat_map(|(board, slot)| slot.content.registers(*board)).collect();
+        registers.retain(|register| !is_version_marker(register.name) && register.name != FINAL_DELETE_FIELD);
+        registers
+            .sort_by(|left, right| left.name.cmp(right.name).then_with(|| right.rank().cmp(&left.rank())));
+        registers.dedup_by_key(|register| register.name);
+        let fields = registers.into_iter().map(|field| (field.stamp, Write::Field(field.name, field.value)));
+        (winner.into_iter())
+            .chain(marks.map(|(board, stamp)| (stamp, Write::Location(Some(board)))))
+            .chain(fields)
+    }
+
+    /// Whether the task has `version`, so that an earlier search has covered it. A move that was the winner is listed once it loses.
+    fn has_version(&self, (stamp, write): Version<'_>) -> bool {
+        self.list_effective_versions().any(|(own_stamp, own_write)| {
+            own_stamp == stamp
+                && match (own_write, write) {
+                    (Write::Field(own_name, own_value), Write::Field(name, value)) => {
+                        own_name == name && own_value.zip(value).is_none_or(|(own, value)| own == value)
+                    }
+                    _ => own_write == write,
+                }
+        })
+    }
+}
+
+/// The versions that `logged` writes, and does not only carry.
+fn list_originals<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
+    let effect = &logged.operation.effect;
+    let location = match effect {
+        Effect::Create { .. } | Effect::MoveIn { .. } => Some((logged.stamp, Some(logged.board))),
+        Effect::Delete { .. } => Some((logged.stamp, None)),
+        Effect::Repair { locations, .. } if effect.is_delete() || is_write_back(logged) => {
+            Some(locations[0].rank())
+        }
+        _ => None,
+    };
+    let fields = list_versions(logged).filter(|version| version.is_original).flat_map(|version| {
+        let field = version.field;
+        [None, Some(field.value)].map(|value| (field.stamp, Write::Field(field.name, value)))
+    });
+    location.map(|(stamp, board)| (stamp, Write::Location(board))).into_iter().chain(fields)
+}
+
+/// The versions that `logged` lists, with or without their values.
+fn list_copies<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
+    let effect = &logged.operation.effect;
+    let keys = match effect {
+        Effect::MoveOut { to, .. } => SmallVec::<[_; 2]>::from_iter([(logged.stamp, Some(*to))]),
+        Effect::Repair { locations, .. } => locations.iter().map(|key| key.rank()).collect(),
+        _ => SmallVec::new(),
+    };
+    let fields = effect.content().into_iter().flat_map(|content| content.registers(BoardId::default()));
+    let fields = fields
+        .flat_map(|field| [None, field.value].map(|value| (field.stamp, Write::Field(field.name, value))));
+    keys.into_iter().map(|(stamp, board)| (stamp, Write::Location(board))).chain(fields)
+}
