@@ -56,6 +56,8 @@ pub enum Delivery {
     CopyHolder(DeviceId, DotSet),
     /// Boards whose names the peer has.
     PeerNames(crate::BoardSet),
+    /// Boards that this device has created, and on which the peer can write once it has the response that waits for this.
+    SharedBoards(BoardSet),
     /// Entries that the peer stores.
     PeerStores(DotSet),
     /// The unarchived entries that a peer nearer to an archive stores.
@@ -129,6 +131,11 @@ pub enum Download {
 }
 
 impl Delivery {
+    /// Whether a replica on a full disk must ingest it too.
+    pub(crate) fn is_ingested_on_full_disk(&self) -> bool {
+        matches!(self, Self::Damaged(_) | Self::SharedBoards(_) | Self::Alerts(_))
+    }
+
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
         matches!(

@@ -25,17 +25,14 @@ mod types;
 mod view;
 
 pub use alerts::{
-    AlertCursor, AlertDelivery, AlertError, AlertId, AlertInfo, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH,
-    MirroredAlerts,
+    AlertDelivery, AlertError, AlertId, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH, MirroredAlerts,
 };
 pub use delivery::{Delivery, Download};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
-pub use duplicates::RequestCopy;
+pub use duplicates::{Notice, RequestCopy, SignedNotice};
 pub use error::ReplicaError;
-pub use replica::Precondition;
 pub use replica::{
-    MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig,
-    RequestOutcome,
+    MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Precondition, Replica, ReplicaConfig, RequestOutcome,
 };
 pub use session::{
     Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, OutputQueue, OutputQueues,
@@ -43,12 +40,10 @@ pub use session::{
     Work,
 };
 pub use state::{
-    ArchiveTime, DiskSpace, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION,
+    ArchiveTime, Change, Cursor, DiskSpace, MAX_BOARD_NAME_LENGTH, Membership, RecoveryRecord, RecoveryState,
+    RequiredPast, STORE_FORMAT_VERSION,
 };
-pub use state::{Change, Cursor};
-pub use state::{Notice, SignedNotice};
-pub use store::memory_store;
-pub use store::memory_store::MemoryStore;
+pub use store::memory_store::{self, MemoryStore};
 pub use tuning::Tuning;
 pub use types::board_set::{BoardSet, Scope};
 pub use types::clock::Time;
@@ -57,6 +52,7 @@ pub use types::ids::{BoardId, DeviceId, Dot, WriterId};
 pub use types::stamp::Stamp;
 pub use types::varint::DecodeError;
 pub use types::{entry, varint};
-pub use view::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
-pub use view::{BoardInfo, BoardStatus, TransactionState, View};
-pub use view::{DeviceContact, Holders};
+pub use view::{
+    AlertCursor, AlertInfo, BlockedTransaction, BoardInfo, BoardStatus, DeviceContact, Holders,
+    MissingTransactions, PeerMeeting, ReplicaStatus, TransactionState, View,
+};

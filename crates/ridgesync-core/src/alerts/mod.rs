@@ -6,7 +6,6 @@
 mod batch;
 mod eviction;
 mod id;
-mod listing;
 mod log;
 mod recovery;
 #[cfg(test)]
@@ -19,7 +18,6 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::batch::{AlertBatch, BatchBuilder, RecordKey};
 pub(crate) use self::eviction::Capacity;
 pub use self::id::AlertId;
-pub use self::listing::{AlertCursor, AlertInfo};
 pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Record, Thread};
 pub use self::recovery::MirroredAlerts;
 use crate::{BoardSet, DeviceId};

@@ -9,6 +9,7 @@ mod corrections;
 mod exclusion;
 mod index;
 mod lost_versions;
+mod notice;
 mod redirection;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,7 @@ pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correct
 pub(crate) use self::exclusion::Exclusion;
 pub(crate) use self::index::CopyIndex;
 pub use self::lost_versions::LostVersions;
+pub use self::notice::{Notice, SignedNotice};
 pub use self::redirection::Redirection;
 pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
 use crate::items::{Birth, Effect, ItemKey, SliceOperation, find_wall_s, parse_slice};

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use super::local_writes::MAX_BOARD_NAME_LENGTH;
+
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::state::Label;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, Time};
+use crate::view::list_recorded_conflicts;
+use crate::{BoardId, Dot, MAX_BOARD_NAME_LENGTH, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages a transaction that renames, closes or reopens the active `board`.
@@ -55,7 +56,7 @@ impl<S: Store> Replica<S> {
             let requested: BTreeSet<_> = ids.iter().copied().collect();
             let (mut unknown, mut acceptances) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
             for record in
-                state.list_recorded_conflicts(..).filter(|record| requested.contains(&record.compute_id()))
+                list_recorded_conflicts(state, ..).filter(|record| requested.contains(&record.compute_id()))
             {
                 unknown.remove(&record.compute_id());
                 for board in record.list_involved_boards() {

@@ -1,4 +1,4 @@
-//! Leaves the closed boards that a tablet does not keep. `state::closings` decides which those are.
+//! Leaves the closed boards that a tablet does not keep. `state::replica_set` decides which those are.
 
 use super::Replica;
 use crate::delivery::Download;

@@ -80,6 +80,10 @@ impl<S: Store> Replica<S> {
             Delivery::CopyHolder(device, _) if state.notices().is_revoked(device) => Ok(()),
             Delivery::CopyHolder(device, dots) => self.record(CustodyEvent::CopiesAssigned(device, dots)),
             Delivery::PeerNames(boards) => self.record(DirectoryEvent::NamesShared(boards)),
+            Delivery::SharedBoards(boards) => {
+                self.state.mark_shared(&boards);
+                Ok(())
+            }
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(CustodyEvent::StoredUpstream(dots)),
             Delivery::Snapshots(origin, pieces, options) => self.stage_snapshots(origin, pieces, options),

@@ -8,10 +8,7 @@ use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
 use crate::state::{DirectoryEvent, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
-
-/// The longest board name, in bytes.
-pub const MAX_BOARD_NAME_LENGTH: usize = 1_024;
+use crate::{BoardId, BoardSet, Dot, Entry, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
 
 /// The most boards that a tablet stores or joins.
 pub const MAX_REPLICA_SET_SIZE: usize = 250_000;

@@ -42,7 +42,7 @@ use self::advance::Frontier;
 use self::births::BirthProgress;
 use self::downloads::Downloads;
 use self::future_stamps::FutureStamps;
-pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
+pub use self::local_writes::MAX_REPLICA_SET_SIZE;
 use self::lost_moves::MoveCheck;
 pub use self::precondition::Precondition;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
@@ -307,7 +307,11 @@ impl<S: Store> Replica<S> {
             self.state.whole().get_prefix_length(*writer) != self.flushed.0.whole().get_prefix_length(*writer)
         };
         self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
+        // A session waits until the boards that it has reported are shared, also if a full disk prevents every flush.
+        let shared =
+            self.flushed.0.directory().private_boards().difference(self.state.directory().private_boards());
         self.state = State::clone(&self.flushed.0);
+        self.state.mark_shared(&shared);
         self.publish_state();
         // The pattern has no `..`, so that a new field is either reset here or declared independent of the staged state.
         let Self {

@@ -4,6 +4,7 @@ use super::Replica;
 use crate::BoardId;
 use crate::state::PersistenceEvent;
 use crate::store::{Store, StoreError, Table};
+use crate::types::serialization::serialize;
 
 /// One call of [`Replica::save_boards`] writes about this many bytes.
 const SAVED_BOARDS_LENGTH: usize = 256 << 10;
@@ -55,7 +56,8 @@ impl<S: Store> Replica<S> {
             }
         }
         if self.store.is_persistent() {
-            self.store.mirror_state(self.state.list_recovery_changes(&self.flushed.0));
+            let records = self.state.list_recovery_changes(&self.flushed.0);
+            self.store.mirror_state(records.iter().map(serialize).collect());
         }
         if self.state.persistence().needs_save_point(self.flushed.0.persistence(), self.journal_record.len())
         {

@@ -3,6 +3,8 @@
 //! A peer that has not heard of a board has neither its history nor a snapshot, so the board would keep the tablet from
 //! catching up at that peer. But another device can write on it only after getting its name or a snapshot, or in an entry
 //! that follows one of this tablet's on it. Until then every archived entry is covered on the board.
+//!
+//! A session sends neither before it has delivered [`Delivery::SharedBoards`](crate::Delivery), and its view shows that.
 
 use super::Replica;
 use crate::state::LogEvent;
@@ -13,7 +15,7 @@ use crate::{BoardId, DotSet};
 impl<S: Store> Replica<S> {
     pub(super) fn mark_private(&mut self, board: BoardId) -> Result<(), StoreError> {
         if !self.state.role().is_archive() {
-            self.state.directory().mark_private(board);
+            self.state.mark_private(board);
         }
         self.cover_private_boards(&DotSet::new())
     }
@@ -21,7 +23,7 @@ impl<S: Store> Replica<S> {
     /// Covers the archived cut, which has just gained the entries `added`, on the boards that are still private.
     pub(super) fn cover_private_boards(&mut self, added: &DotSet) -> Result<(), StoreError> {
         let state = &self.state;
-        let private = state.directory().collect_private_boards();
+        let private = state.directory().private_boards().clone();
         if private.is_empty() {
             return Ok(());
         }
@@ -31,9 +33,9 @@ impl<S: Store> Replica<S> {
         let own = state.select_own_dots(added);
         self.store.scan_dots(&own, &mut |entry| shared.extend(entry.slices().map(|(board, _)| board)))?;
         let has_all_slices = own.is_subset(&state.whole().difference(state.notices().applied_write_offs()));
-        state.directory().mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
+        self.state.mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
         let (boards, dots) = (
-            state.directory().collect_private_boards(),
+            self.state.directory().private_boards().clone(),
             self.state.archived().difference(self.state.whole()),
         );
         if boards.is_empty() || dots.is_empty() {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use self::redirections::RedirectionSearch;
 use super::Replica;
+use super::released_acceptances::{build_acceptance_repairs, list_reopened_items};
 use crate::causality::select_outside_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, add_wall_time, build_import_repair,
@@ -105,7 +106,7 @@ impl<S: Store> Replica<S> {
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
             // The empty id is that of the board's properties.
-            if slot.id_bytes().is_empty() && !self.state.list_reopened_items(board).is_empty() {
+            if slot.id_bytes().is_empty() && !list_reopened_items(&self.state, board).is_empty() {
                 return self.restoration.queued.push(get_slot_key());
             }
             if slot.is_provisional(board) {
@@ -180,7 +181,7 @@ impl<S: Store> Replica<S> {
         for (.., board) in search.slots.iter().filter(|(id, ..)| id.is_empty() && search.scanned.is_empty()) {
             search
                 .operations
-                .extend(self.state.list_reopened_items(*board).into_iter().map(|id| (id, Vec::new())));
+                .extend(list_reopened_items(&self.state, *board).into_iter().map(|id| (id, Vec::new())));
         }
         if !self.continue_search(&mut search)? {
             self.restoration.search = Some(search);
@@ -194,7 +195,7 @@ impl<S: Store> Replica<S> {
                 continue;
             }
             if id.is_empty() {
-                for slice in self.state.build_acceptance_repairs(board, &search.operations, &self.store)? {
+                for slice in build_acceptance_repairs(&self.state, board, &search.operations, &self.store)? {
                     self.append_restoration(&mut [(board, slice)], now)?;
                 }
                 continue;

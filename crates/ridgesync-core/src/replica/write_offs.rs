@@ -1,4 +1,4 @@
-//! What a write-off does to the log. `state::write_offs` explains the rule.
+//! What a write-off does to the log. `state::notices::write_offs` explains the rule.
 
 use std::cell::LazyCell;
 

@@ -134,7 +134,7 @@ impl Session {
     }
 
     /// Continues after an ingest that failed on a full disk, so that this device's entries still leave it. The session asks
-    /// for nothing more, delivers only damage and alerts, and fails with [`StoreError::Full`] once the peer has all that it asked for,
+    /// for nothing more, delivers only damage, alerts and shared boards, and fails with [`StoreError::Full`] once the peer has all that it asked for,
     /// or has stopped asking.
     pub fn serve_only(&mut self) {
         self.components.channel.lifecycle.apply_event(LifecycleEvent::DiskFull);
@@ -267,8 +267,7 @@ impl Session {
     pub fn take_deliveries(&mut self) -> Vec<Delivery> {
         let mut deliveries = std::mem::take(&mut self.components.channel.deliveries);
         deliveries.retain(|delivery| {
-            !self.components.channel.lifecycle.is_serving_only()
-                || matches!(delivery, Delivery::Damaged(_) | Delivery::Alerts(_))
+            !self.components.channel.lifecycle.is_serving_only() || delivery.is_ingested_on_full_disk()
         });
         deliveries
     }

@@ -21,6 +21,7 @@ macro_rules! getters {
     };
 }
 
+mod alert_scopes;
 pub(crate) mod board_mirror;
 mod change;
 mod counters;
@@ -54,6 +55,7 @@ pub use self::change::{Change, Cursor};
 pub(crate) use self::counters::Counters;
 pub use self::custody::RequiredPast;
 pub(crate) use self::custody::{CopyHolders, Custody, CustodyEvent};
+pub use self::directory::MAX_BOARD_NAME_LENGTH;
 pub(crate) use self::directory::{
     Directory, DirectoryEvent, Label, NameOrigin, ReleasedLabel, ReleasedLabels,
 };
@@ -67,7 +69,6 @@ pub(crate) use self::log_index::{Coverage, LogEvent, LogIndex};
 pub(crate) use self::notices::{
     MAX_REISSUE_HEAD_COUNT, NoticeEvent, Notices, collect_write_offs, create_placeholder,
 };
-pub use self::notices::{Notice, SignedNotice};
 pub use self::persistence::STORE_FORMAT_VERSION;
 pub(crate) use self::persistence::{
     Persistence, PersistenceEvent, PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value,

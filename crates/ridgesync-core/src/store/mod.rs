@@ -3,7 +3,7 @@
 pub mod memory_store;
 pub(crate) mod peer_cache;
 
-use crate::{DotRange, DotSet, Entry, EntryRef, RecoveryRecord};
+use crate::{DotRange, DotSet, Entry, EntryRef};
 
 /// The most ranges of a set that are listed at a time, since a set can have one for each writer.
 const BATCH_RANGE_COUNT: usize = 4_096;
@@ -99,8 +99,9 @@ pub trait Store: StoreReader {
     /// Removes every key of `table`.
     fn clear_table(&mut self, table: Table) -> Result<(), StoreError>;
 
-    /// Adds `records` to the store's second copy of the state, if it has one, with the next commit.
-    fn mirror_state(&mut self, _records: Vec<RecoveryRecord>) {}
+    /// Adds `records` to the store's second copy of the state, if it has one, with the next commit. Each is a
+    /// [`RecoveryRecord`](crate::RecoveryRecord) in postcard.
+    fn mirror_state(&mut self, _records: Vec<Vec<u8>>) {}
 
     /// Makes all writes since the last commit durable, atomically. After a failure the caller rolls back.
     fn commit(&mut self) -> Result<(), StoreError>;

@@ -35,7 +35,7 @@ impl View {
     ) -> impl Iterator<Item = (ItemKey<'_>, (ConflictId, BoardId, Conflict))> {
         let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
         let mut listed = HashSet::new();
-        (self.0.list_recorded_conflicts(boards))
+        (list_recorded_conflicts(&self.0, boards))
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
             .map(|record| (record.slot.key(), (record.compute_id(), record.board, record.conflict)))
     }
@@ -194,35 +194,33 @@ impl Acceptances {
     }
 }
 
-impl State {
-    /// The open conflicts on `board` whose id an acceptance of release 0.4.0 names.
-    pub fn list_reopened_conflicts(&self, board: BoardId) -> Vec<ConflictRecord<'_>> {
-        let acceptances = Acceptances::from_boards(self.boards().get(&board).into_iter());
-        if acceptances.by_id.is_empty() {
-            return Vec::new();
-        }
-        (self.list_recorded_conflicts(board..=board))
-            .filter(|record| {
-                acceptances.by_id.contains_key(&record.compute_id())
-                    && record.count_increases() == 0
-                    && !acceptances.accepts(record)
-            })
-            .collect()
+/// The open conflicts on `board` whose id an acceptance of release 0.4.0 names.
+pub(crate) fn list_reopened_conflicts(state: &State, board: BoardId) -> Vec<ConflictRecord<'_>> {
+    let acceptances = Acceptances::from_boards(state.boards().get(&board).into_iter());
+    if acceptances.by_id.is_empty() {
+        return Vec::new();
     }
-
-    /// The conflicts on the active boards in `boards`, accepted or not.
-    pub fn list_recorded_conflicts(
-        &self,
-        boards: impl RangeBounds<BoardId>,
-    ) -> impl Iterator<Item = ConflictRecord<'_>> {
-        let shown = self.boards().range(boards).filter(|(board, _)| !self.hidden().contains(**board));
-        shown.flat_map(move |(&board, slots)| {
-            let mut conflicts = list_current_conflicts(self.boards(), board);
-            if self.replica_set().closings().get_closing(board).has_edits_after_close {
-                conflicts.extend(slots.list_edits_after_close());
-                conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
-            }
-            conflicts.into_iter().map(move |(slot, conflict)| ConflictRecord::new(board, slot, conflict))
+    (list_recorded_conflicts(state, board..=board))
+        .filter(|record| {
+            acceptances.by_id.contains_key(&record.compute_id())
+                && record.count_increases() == 0
+                && !acceptances.accepts(record)
         })
-    }
+        .collect()
+}
+
+/// The conflicts on the active boards in `boards`, accepted or not.
+pub(crate) fn list_recorded_conflicts(
+    state: &State,
+    boards: impl RangeBounds<BoardId>,
+) -> impl Iterator<Item = ConflictRecord<'_>> {
+    let shown = state.boards().range(boards).filter(|(board, _)| !state.hidden().contains(**board));
+    shown.flat_map(move |(&board, slots)| {
+        let mut conflicts = list_current_conflicts(state.boards(), board);
+        if state.replica_set().closings().get_closing(board).has_edits_after_close {
+            conflicts.extend(slots.list_edits_after_close());
+            conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
+        }
+        conflicts.into_iter().map(move |(slot, conflict)| ConflictRecord::new(board, slot, conflict))
+    })
 }

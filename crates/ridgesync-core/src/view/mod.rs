@@ -1,5 +1,6 @@
 //! Read access to one durable state of a replica.
 
+mod alerts;
 mod board_mirror;
 mod conflicts;
 pub(crate) mod devices;
@@ -10,6 +11,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::alerts::{AlertCursor, AlertInfo};
+pub(crate) use self::conflicts::{list_recorded_conflicts, list_reopened_conflicts};
 pub use self::devices::{DeviceContact, Holders};
 pub use self::status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 use crate::items::{BoardMap, BoardState};

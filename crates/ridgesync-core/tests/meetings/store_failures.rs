@@ -5,7 +5,8 @@ use std::cell::Cell;
 use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{
-    Delivery, DeviceId, Dot, DotRange, Entry, EntryRef, MemoryStore, Replica, ReplicaConfig,
+    Context, Delivery, DeviceId, Dot, DotRange, Entry, EntryRef, Hub, MemoryStore, Replica, ReplicaConfig,
+    Session, SessionConfig, SessionError, View,
 };
 use serde_json::json;
 
@@ -144,4 +145,45 @@ fn a_meeting_that_is_repeated_after_a_failure_has_the_same_result() {
             run_meeting(tablet, &mut mover, true, fleet.now).unwrap();
         }
     });
+}
+
+#[test]
+fn a_tablet_whose_flushes_fail_serves_the_name_of_its_new_board() {
+    let mut fleet = Fleet::new(&["X", "X"]);
+    let store =
+        FailingStore { store: fleet.replicas[TABLET].store().clone(), remaining_call_count: Cell::new(None) };
+    let mut tablet = Replica::open(ReplicaConfig::new(DeviceId(TABLET as u32), false, 100), store).unwrap();
+    let board = tablet.create_board("new").unwrap();
+    tablet.flush().unwrap();
+    let (now, peer) = (fleet.now, &mut fleet.replicas[1]);
+    let open_session = |peer_index: usize, view: &View, store: &dyn StoreReader| {
+        let config = SessionConfig::new(DeviceId(peer_index as u32), false, peer_index == TABLET);
+        Session::new(config, &Hub::default(), &Context { view, store, now })
+    };
+    let mut serving = open_session(1, &tablet.view(), tablet.store());
+    let mut fetching = open_session(TABLET, &peer.view(), peer.store());
+    serving.serve_only();
+    let mut report_count = 0;
+    for _ in 0..40 {
+        let context = Context { view: &peer.view(), store: peer.store(), now };
+        let request = fetching.poll_transmit(&context).unwrap().unwrap_or_default();
+        let tablet_context = Context { view: &tablet.view(), store: tablet.store(), now };
+        serving.receive(&request, &tablet_context).unwrap();
+        let response = match serving.poll_transmit(&tablet_context) {
+            Err(SessionError::Store(StoreError::Full)) => break,
+            result => result.unwrap().unwrap_or_default(),
+        };
+        fetching.receive(&response, &context).unwrap();
+        apply_deliveries(peer, fetching.take_deliveries(), now).unwrap();
+        for delivery in serving.take_deliveries() {
+            assert!(matches!(delivery, Delivery::SharedBoards(_)), "{delivery:?}");
+            assert_eq!(peer.view().get_board_info(board).name, None);
+            report_count += 1;
+            tablet.ingest(delivery, now).unwrap();
+            tablet.store().remaining_call_count.set(Some(0));
+            tablet.flush().unwrap_err();
+        }
+    }
+    assert!(report_count > 0);
+    assert_eq!(peer.view().get_board_info(board).name.as_deref(), Some("new"));
 }

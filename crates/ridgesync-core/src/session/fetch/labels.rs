@@ -1,4 +1,4 @@
-//! Asks for the labels that lack a dot or a confirmed first name. `state::labels` explains those.
+//! Asks for the labels that lack a dot or a confirmed first name. `state::directory::labels` explains those.
 
 use super::needs::{NAMES, RequestContext};
 use crate::session::channel::{Inputs, Peer};

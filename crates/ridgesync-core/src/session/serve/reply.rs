@@ -12,7 +12,6 @@ use super::snapshots::{SnapshotSource, remove_cached_piece};
 use super::source::Source;
 use super::transfer::read_entries;
 use super::upload_wait::UploadWait;
-use crate::DotSet;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::{choose_split_length, split_response};
 use crate::session::config::SessionError;
@@ -23,6 +22,7 @@ use crate::session::streams::UNARCHIVED;
 use crate::session::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use crate::session::work::{PendingWork, Work};
 use crate::store::StoreError;
+use crate::{BoardSet, Delivery, DotSet};
 
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
@@ -258,13 +258,8 @@ impl Reply {
     ) -> Result<bool, SessionError> {
         let Some(request) = &self.request else { return Ok(true) };
         let state = inputs.state;
-        // The peer can write on these boards once it has the response.
-        match request {
-            Request::Snapshots(Snapshots { boards, .. })
-            | Request::Names(Some(boards))
-            | Request::Renames(boards) => state.directory().mark_shared(boards),
-            Request::Names(None) => state.directory().mark_shared(state.directory().boards()),
-            _ => {}
+        if report_private_boards(request, state.directory().private_boards(), channel) {
+            return Ok(false);
         }
         if matches!(request, Request::CatchUp(_) | Request::Snapshots(_)) {
             channel.send_time_context(inputs, Some(peer));
@@ -386,4 +381,21 @@ fn measure_frame(response: &Response) -> usize {
         Response::Names(bytes) => bytes.len(),
         _ => response.get_frame().map_or(0, |frame| frame.as_bytes().len()),
     }
+}
+
+/// Tells the replica of the `private` boards that the response to `request` lets the peer write on. Returns whether there are
+/// any. The response then waits for a view in which they are shared.
+fn report_private_boards(request: &Request, private: &BoardSet, channel: &mut Channel) -> bool {
+    let boards = match request {
+        Request::Snapshots(Snapshots { boards, .. })
+        | Request::Names(Some(boards))
+        | Request::Renames(boards) => private.intersection(boards),
+        Request::Names(None) => private.clone(),
+        _ => return false,
+    };
+    if boards.is_empty() {
+        return false;
+    }
+    channel.deliveries.push(Delivery::SharedBoards(boards));
+    true
 }

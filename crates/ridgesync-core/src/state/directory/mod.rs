@@ -3,7 +3,7 @@
 mod labels;
 mod released_labels;
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,9 @@ pub(crate) use self::labels::{Label, LabelUpdate, Labels, NameOrigin};
 pub(crate) use self::released_labels::{ReleasedLabel, ReleasedLabels};
 use super::{State, StateImage};
 use crate::{BoardId, BoardSet};
+
+/// The longest board name, in bytes.
+pub const MAX_BOARD_NAME_LENGTH: usize = 1_024;
 
 /// Invariant: each listed board has a first name, and labels merge by union.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,9 +29,9 @@ pub(crate) struct Directory {
     #[serde(skip)]
     released_labels: ReleasedLabels,
     /// The boards that this run has created, and that no other device can write on yet. It must not be durable: a
-    /// restored disk would take a shared board for private. Clones share it, so that a session needs no flush to remove one.
+    /// restored disk would take a shared board for private.
     #[serde(skip)]
-    private_boards: Arc<Mutex<BoardSet>>,
+    private_boards: BoardSet,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -62,21 +65,7 @@ impl Directory {
         boards: &BoardSet,
         unshared_boards: &BoardSet,
         labels: &Labels,
-    }
-
-    pub fn collect_private_boards(&self) -> BoardSet {
-        self.lock_private_boards().clone()
-    }
-
-    pub fn mark_private(&self, board: BoardId) {
-        let mut private = self.lock_private_boards();
-        *private = private.union(&BoardSet::from_iter([board]));
-    }
-
-    /// Ends the private state of `boards` in all clones of this state, and so in the replica.
-    pub fn mark_shared(&self, boards: &BoardSet) {
-        let mut private = self.lock_private_boards();
-        *private = private.difference(boards);
+        private_boards: &BoardSet,
     }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
@@ -86,7 +75,7 @@ impl Directory {
             unshared_boards: image.unshared_boards.clone(),
             labels: image.labels.clone(),
             released_labels: image.released_labels.clone(),
-            private_boards: Default::default(),
+            private_boards: BoardSet::default(),
         }
     }
 
@@ -110,10 +99,18 @@ impl Directory {
     }
 
     pub(super) fn restart(&mut self) {
-        self.private_boards = Default::default();
+        self.private_boards = BoardSet::default();
+    }
+}
+
+impl State {
+    /// Notes that this run has created `board`, which no other device can know yet.
+    pub fn mark_private(&mut self, board: BoardId) {
+        self.directory.private_boards = self.directory.private_boards.union(&BoardSet::from_iter([board]));
     }
 
-    fn lock_private_boards(&self) -> MutexGuard<'_, BoardSet> {
-        self.private_boards.lock().unwrap_or_else(PoisonError::into_inner)
+    /// Ends the private state of `boards`.
+    pub fn mark_shared(&mut self, boards: &BoardSet) {
+        self.directory.private_boards = self.directory.private_boards.difference(boards);
     }
 }

@@ -1,16 +1,14 @@
 //! The notices that have reached a device, and the write-offs among them that it has applied.
 
-mod notice;
 mod write_offs;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub use self::notice::{Notice, SignedNotice};
 pub(crate) use self::write_offs::{MAX_REISSUE_HEAD_COUNT, collect_write_offs, create_placeholder};
 use super::invariants::check_subset;
 use super::{CustodyEvent, State, StateImage};
-use crate::{DeviceId, DotSet};
+use crate::{DeviceId, DotSet, Notice, SignedNotice};
 
 /// Invariant: no notice is withdrawn, and a written-off dot stays empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -45,6 +45,14 @@ pub(crate) enum MirrorRecord<'a> {
 }
 
 impl MirrorRecord<'_> {
+    const STATE_VARIANT_INDEX: u8 = 4;
+
+    /// Like [`MirrorRecord::encode`], for a [`MirrorRecord::State`] whose `record` is in postcard already.
+    pub(crate) fn encode_state(record: &[u8], output: &mut Vec<u8>) {
+        output.extend_from_slice(&RECORD_MARKER);
+        write_checksummed(output, &[&[Self::STATE_VARIANT_INDEX], record].concat());
+    }
+
     pub(crate) fn encode(&self, output: &mut Vec<u8>) {
         output.extend_from_slice(&RECORD_MARKER);
         write_checksummed(output, &postcard::to_stdvec(self).expect("every field has a known length"));

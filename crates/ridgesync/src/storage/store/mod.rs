@@ -27,7 +27,7 @@ use std::fs::File;
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef, RecoveryRecord};
+use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
 pub(crate) use self::checksum::{read_checksummed, write_checksummed};
@@ -378,9 +378,9 @@ impl Store for DiskStore {
         })
     }
 
-    fn mirror_state(&mut self, records: Vec<RecoveryRecord>) {
+    fn mirror_state(&mut self, records: Vec<Vec<u8>>) {
         let staged = &mut self.writer.get_mut().staged_mirror_records;
-        records.into_iter().for_each(|record| MirrorRecord::State(record).encode(staged));
+        records.iter().for_each(|record| MirrorRecord::encode_state(record, staged));
     }
 
     fn commit(&mut self) -> Result<(), StoreError> {

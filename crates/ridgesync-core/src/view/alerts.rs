@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{AlertId, AlertLog, LogPosition, Thread};
-use crate::state::State;
-use crate::{BoardId, BoardSet, DeviceId, Scope, View};
+use crate::alerts::{AlertId, AlertLog, LogPosition, Thread};
+
+use crate::{BoardId, DeviceId, Scope, View};
 
 /// An alert that was sent on this device, or names one of its active or joining boards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,26 +113,6 @@ impl View {
             is_archived: thread.find_record(None)?.archive.is_some(),
             is_sender_revoked: self.is_revoked(sender),
         })
-    }
-}
-
-impl State {
-    /// The boards whose alerts this device needs for itself, or as a gateway for its tablets.
-    pub fn get_own_alert_scope(&self) -> Scope {
-        match self.role().is_archive() {
-            true => Scope::Except(BoardSet::default()),
-            false => Scope::Only(self.active().union(self.joining())),
-        }
-    }
-
-    /// The boards whose alerts its users see.
-    pub fn get_listed_alert_scope(&self) -> Scope {
-        self.get_own_alert_scope().difference(&Scope::Only(self.hidden().clone()))
-    }
-
-    /// `scope` is a result of [`State::get_listed_alert_scope`].
-    pub fn is_alert_listed(&self, thread: &Thread, scope: &Scope) -> bool {
-        thread.content().is_some() && (thread.id().sender() == self.device() || thread.is_in_scope(scope))
     }
 }
 
