@@ -76,3 +76,25 @@ impl<S: Store> Replica<S> {
         self.state.write_journal_record(std::mem::take(&mut self.journal_record), &mut self.store)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::LogEvent;
+    use crate::{DeviceId, DotSet, MemoryStore, ReplicaConfig};
+
+    #[test]
+    fn a_removal_from_the_log_forces_a_save_point() {
+        let mut replica =
+            Replica::open(ReplicaConfig::new(DeviceId(1), false, 1), MemoryStore::new()).unwrap();
+        replica.flush().unwrap();
+        let mut count_records_after = |event: LogEvent| {
+            replica.record(event).and_then(|()| replica.flush()).unwrap();
+            let mut record_count = 0;
+            replica.store.scan_table(Table::Journal, &mut |_, _| record_count += 1).unwrap();
+            record_count
+        };
+        let events = [LogEvent::Stored, LogEvent::Dropped, LogEvent::Removed, LogEvent::Stored];
+        assert_eq!(events.map(|create_event| count_records_after(create_event(DotSet::new()))), [1, 2, 0, 1]);
+    }
+}
