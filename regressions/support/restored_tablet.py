@@ -1,11 +1,12 @@
 """A tablet that repeats a request after a restore, while it does not know that `request_id`."""
 
 import support.fleet
-from support.case import BINARY, IS_CONTROL
+from support.case import BINARY, IS_CONTROL, check_condition
 from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
-from support.operations import build_create
+from support.operations import build_create, build_draw, build_set, build_supply
+from support.upgrades import upgrade_nodes, use_previous_release
 
 
 def discard_request_ids(node):
@@ -58,3 +59,46 @@ class RestoredTablet:
         shown = [[node.read_items(board) for board in self.boards] for node in self.fleet.nodes]
         assert all(boards == shown[0] for boards in shown), shown
         return [{item_id: item["fields"] for item_id, item in items.items()} for items in shown[0]]
+
+
+def check_slow_retry(interrupt):
+    """Calls `interrupt` for a tablet that has repeated a request with a slow clock, and checks that the first commit counts."""
+    scenario = RestoredTablet()
+    tablet, board = scenario.tablet, scenario.boards[0]
+    backup = tablet.create_backup()
+    set_persistent_clocks(scenario.fleet, 600)
+    scenario.mate.commit_operations(build_set(board, "task", status="assigned"))
+    complete_meeting(tablet, scenario.mate)
+    tablet.commit_operations(build_set(board, "task", status="done"), request_id="request")
+    complete_meeting(tablet, scenario.archive)
+    tablet.restore_backup(backup)
+    tablet.send_request("PUT", "/v1/clock", {"offset_s": -3600})
+    tablet.commit_operations(build_set(board, "task", status="done"), request_id="request")
+    tablet.send_request("PUT", "/v1/clock", {"offset_s": 600})
+    interrupt(tablet)
+    status = scenario.read_outcome()[0]["task"]["status"]
+    check_condition(status == "done", f"the devices show the status {status!r}, expected 'done'")
+
+
+def check_released_retry(is_restored, is_upgraded_first):
+    """Checks that a request of release 0.3.0 counts once. Its tablet can meet the archive after the upgrade and before the restore."""
+    use_previous_release()
+    scenario = RestoredTablet()
+    archive, tablet, mate, board = scenario.archive, scenario.tablet, scenario.mate, scenario.boards[0]
+    archive.commit_operations(build_supply(board))
+    complete_meeting(tablet, archive)
+    backup = tablet.create_backup()
+    request = [build_draw(board, 3), build_set(board, "task", status="started")]
+    tablet.commit_operations(*request, request_id="request")
+    sync_through(archive, tablet, mate, round_count=1)
+    mate.commit_operations(build_set(board, "task", status="done"))
+    set_persistent_clocks(scenario.fleet, 600)
+    upgrade_nodes(archive, mate)
+    if is_upgraded_first or not is_restored:
+        upgrade_nodes(tablet)
+        complete_meeting(tablet, archive)
+    if is_restored:
+        tablet.restore_backup(backup)
+    tablet.commit_operations(*request, request_id="request")
+    shown = scenario.read_outcome()[0]["task"]["status"], tablet.read_items(board)["hose"]["counters"]["count"]
+    check_condition(shown == ("done", 37), f"the status and the count are {shown}, expected 'done' and 37")

@@ -15,6 +15,7 @@ pub mod history;
 pub mod http;
 mod identity;
 mod json;
+mod lineage;
 pub mod links;
 mod net;
 mod node;

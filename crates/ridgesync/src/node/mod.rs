@@ -100,6 +100,7 @@ impl Node {
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
             tuning: Default::default(),
+            lineage: crate::lineage::renew_lineage(&config.data_directory),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
