@@ -1,5 +1,5 @@
 """Expected: a request that 0.3.0 committed counts once if a tablet repeats it after a restore and an upgrade (A5, G7).
-Open: the restore has destroyed the only copy of its `request_id`, so the retry equals a new request with those operations.
+Open: the restore has destroyed the only copy of its `request_id`, so the retry equals a new request.
 """
 
 from support.case import IS_CONTROL

@@ -1,5 +1,5 @@
 """Expected: a retry from a slow clock is void, also if its tablet restarts before the first commit returns (A5, G7).
-Otherwise: the retry counts in place of the first commit, with its earlier time, and loses to an edit that the request followed.
+Otherwise: the retry counts, with its earlier time, and loses to an edit that the request followed.
 """
 
 from support.case import IS_CONTROL

@@ -1,4 +1,4 @@
-"""Expected: a retry from a slow clock is void, also if its tablet is restored again before the first commit returns (A5, G7).
+"""Expected: a retry from a slow clock is void, also if its tablet is restored again before the next meeting (A5, G7).
 Open: the two commits equal a first commit at the earlier time and a retry at the later one, so the retry counts.
 """
 

@@ -62,7 +62,7 @@ class RestoredTablet:
 
 
 def check_slow_retry(interrupt):
-    """Calls `interrupt` for a tablet that has repeated a request with a slow clock, and checks that the first commit counts."""
+    """Calls `interrupt` for a tablet that has repeated a request with a slow clock. The first commit must count."""
     scenario = RestoredTablet()
     tablet, board = scenario.tablet, scenario.boards[0]
     backup = tablet.create_backup()
@@ -81,7 +81,7 @@ def check_slow_retry(interrupt):
 
 
 def check_released_retry(is_restored, is_upgraded_first):
-    """Checks that a request of release 0.3.0 counts once. Its tablet can meet the archive after the upgrade and before the restore."""
+    """Checks that a request of release 0.3.0 counts once, if its tablet is upgraded before or after a restore."""
     use_previous_release()
     scenario = RestoredTablet()
     archive, tablet, mate, board = scenario.archive, scenario.tablet, scenario.mate, scenario.boards[0]

@@ -85,7 +85,7 @@ pub struct SimulationOptions {
     /// Let --seed choose small values for the engine's thresholds, with which a small fleet takes every protocol path.
     #[arg(long)]
     pub random_tuning: bool,
-    /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests. It needs an archive.
+    /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
     /// Send an alert with one in this many transactions, let users acknowledge them, and check their delivery. 0 sends none.
