@@ -57,7 +57,7 @@ of an age as repaired if the age's entry count equals the cut's size. `fast_cloc
 With E's writes on the other board left out, the tablet gets the same entry, the same cut and the same count. The age's time is earlier in the first history, as it is from an archive with a slower clock.
 
 **So no rule is right in both.** A follows E, so in the first history it must exceed E's stamp. In the second it must stay below B, which is below that stamp. The tablet's store is the same. This assumes that a field is one
-value with one stamp, and that an entry never changes. Causal order ranks above the order of clocks, so A takes the high stamp. `upgraded_edit_beats_trimmed_fast_write` tests that, and
+value with one stamp, and that an entry never changes. Causal order ranks above the order of clocks, so A takes the high stamp. `upgraded_edit_beats_trimmed_fast_write` tests that in a simpler history, which the attempt passes too, and
 `fast_clock_in_catch_up_from_0_4` that one meeting ends the limit.
 
 | Outside that assumption, none built | Why not |

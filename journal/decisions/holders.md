@@ -1,6 +1,6 @@
 # Who has it?
 
-> A holder is confirmed only by an age in its own report, from a run that the archive's store continues, and for the board that has the task now.
+> A holder is confirmed only by its own report: by its last own entry, or by an age from a run that the archive's store continues.
 
 ## Problem
 
@@ -36,8 +36,10 @@ Four bytes in every age took an idle uplink from under 300 to 324 bytes in 1,600
 | option | verdict |
 |---|---|
 | The author is always confirmed, as in 0.5.0 | Wrong after a restore. It also skipped the moves from before the last retention checkpoint, which only an age proves. |
-| A report names the device's last own dot | Not built. It adds about 8 bytes to each report, and proves nothing about others' moves. |
-| **No exception** | Built. A direct meeting confirms the author, since its age follows its upload. Behind a courier it is unconfirmed for one more round trip. |
+| No exception | Built (508e4ea9) and replaced. I expected a direct meeting to confirm the author by its age. After an upload of 100 kB it did not under 3 of 4 link settings, and behind a courier it never does. |
+| **A report names the device's last own entry, unless its age covers that** | Built. It confirms the entries of that writer, where no other transaction has moved their tasks. It costs one byte, and a dot while an own entry is that recent. |
+
+An entry from before the author's last restart needs an age if the author has written since: a restart and a restore both start a new writer.
 
 ## Left
 

@@ -339,6 +339,7 @@ impl From<store5::StoredReport> for StoredReport {
         let store5::Report { device, contact_s, path, age: archive_time, profile_hash } = stored.report;
         Self {
             report: Report {
+                last_commit: None,
                 device,
                 contact_s,
                 path,

@@ -81,3 +81,15 @@ fn reports_follow_live_sessions_and_name_authors_behind_a_gateway() {
     let order = archive.draw_hose(board, 1);
     wait_until(|| describe_holders(&archive, order) == "engine | ");
 }
+
+#[test]
+fn an_author_behind_a_courier_is_confirmed_by_its_own_report() {
+    let fleet = Fleet::new();
+    let [archive, courier, engine] = ["archive", "courier", "engine"].map(|name| fleet.start_device(name));
+    let board = engine.create_sample_board();
+    engine.sync_with(&archive, &[]);
+    let orders = [1, 2].map(|amount| engine.draw_hose(board, amount));
+    courier.sync_with(&engine, &[]);
+    courier.sync_with(&archive, &[]);
+    assert_eq!(orders.map(|order| describe_holders(&archive, order)), ["engine | "; 2]);
+}

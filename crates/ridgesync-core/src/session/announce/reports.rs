@@ -189,6 +189,7 @@ impl ReportExchange {
             path: Vec::new(),
             archive_time: state.get_current_archive_time(),
             profile_hash: compute_hash(&profile) as u32,
+            last_commit: state.find_uncovered_commit(),
         };
         if self.is_due(&report) {
             let profile = Some(profile).filter(|_| !self.has_sent_profile(&report));

@@ -170,6 +170,7 @@ fn list_messages() -> Vec<Message> {
                 path: vec![device],
                 archive_time,
                 profile_hash: 5,
+                last_commit: None,
             },
             profile: Some(Profile {
                 name: "a".into(),

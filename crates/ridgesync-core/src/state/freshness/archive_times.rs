@@ -8,7 +8,7 @@ use crate::items::find_wall_s;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::types::serialization::compute_hash;
-use crate::{Cut, DeviceId, DotSet};
+use crate::{Cut, DeviceId, Dot, DotSet};
 
 /// Besides the archive time of the visible cut, a device keeps this many later ones, whose cuts it relays or still awaits.
 const LATER_TIME_COUNT: usize = 2;
@@ -128,11 +128,19 @@ impl Freshness {
 impl State {
     /// The latest instant at which an archive had nothing outside the visible cut. An archive itself has none.
     pub fn get_current_archive_time(&self) -> Option<ArchiveTime> {
-        self.freshness
-            .archive_times()
-            .iter()
-            .rfind(|(_, cut)| cut.is_subset(self.visible()))
-            .map(|(archive_time, _)| *archive_time)
+        self.find_current_time_and_cut().map(|(archive_time, _)| *archive_time)
+    }
+
+    /// The last visible entry of this device, unless the current archive time covers it.
+    pub fn find_uncovered_commit(&self) -> Option<Dot> {
+        let last_commit = self.select_own_dots(self.visible()).last_dots().max()?;
+        self.find_current_time_and_cut()
+            .is_none_or(|(_, cut)| !cut.contains(last_commit))
+            .then_some(last_commit)
+    }
+
+    fn find_current_time_and_cut(&self) -> Option<&(ArchiveTime, DotSet)> {
+        self.freshness.archive_times().iter().rfind(|(_, cut)| cut.is_subset(self.visible()))
     }
 
     /// Whether an archive is known to have had entries that this device does not show.

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ArchiveTime;
 use crate::state::State;
-use crate::{BoardSet, DeviceId};
+use crate::{BoardSet, DeviceId, Dot};
 
 /// The most relays that a report passes.
 pub(crate) const MAX_PATH_LENGTH: usize = 4;
@@ -24,6 +24,8 @@ pub struct Report {
     pub(crate) archive_time: Option<ArchiveTime>,
     /// The hash of the device's [`Profile`].
     pub(crate) profile_hash: u32,
+    /// The last own entry that the device shows, unless `archive_time` covers it.
+    pub(crate) last_commit: Option<Dot>,
 }
 
 /// The part of a report that rarely changes. It is left out if the receiver is known to have it.
@@ -56,6 +58,11 @@ pub(crate) struct ProfileSummary {
 }
 
 impl Report {
+    /// Whether the device has reported showing its own entry `dot`. A later writer proves nothing, since a restore starts one too.
+    pub(crate) fn has_own_entry(&self, dot: Dot) -> bool {
+        self.last_commit.is_some_and(|last| last.writer == dot.writer && last.sequence >= dot.sequence)
+    }
+
     /// Orders the reports of one device.
     pub(crate) fn get_version(&self) -> (u64, u64) {
         (self.contact_s, self.archive_time.map_or(0, |archive_time| archive_time.entry_count))

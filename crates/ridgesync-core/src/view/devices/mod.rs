@@ -64,7 +64,14 @@ impl View {
         };
         let profile_hash = compute_hash(&profile) as u32;
         Delivery::Report(
-            Report { device, contact_s, path: Vec::new(), archive_time: Some(archive_time), profile_hash },
+            Report {
+                device,
+                contact_s,
+                path: Vec::new(),
+                archive_time: Some(archive_time),
+                profile_hash,
+                last_commit: None,
+            },
             Some(profile),
         )
     }
@@ -117,7 +124,7 @@ impl View {
     /// The holders of `transaction` on an archive, or `None` if it does not show that transaction.
     ///
     /// A holder is known to show it if its boards have everything that this archive had after the transaction's arrival.
-    /// The author is no exception, since it may have been restored from a backup. Where a task has moved since, they must
+    /// The author can also have reported showing it. Where a task has moved since, they must
     /// also have what brought it and its values there.
     pub fn list_holders(
         &self,
@@ -181,7 +188,11 @@ impl View {
             let has_entry =
                 |arrival: Option<Arrival>| arrival.is_some_and(|arrival| arrival.entry_count <= entry_count);
             let mut required = required_arrivals.iter().filter(|(board, _)| boards.contains(*board));
-            let is_shown = has_entry(arrival) && required.all(|&(_, arrival)| has_entry(arrival));
+            // Only an archive time proves the moves of others.
+            let is_shown_by_author = stored.report.has_own_entry(transaction)
+                && !tasks.iter().any(|task| task.has_moved && boards.contains(task.board));
+            let is_shown = is_shown_by_author
+                || (has_entry(arrival) && required.all(|&(_, arrival)| has_entry(arrival)));
             if is_shown { &mut holders.shown } else { &mut holders.unconfirmed }.push(device);
         }
         holders.tasks = tasks.iter().map(|task| (task.slot.id().to_owned(), task.board)).collect();
