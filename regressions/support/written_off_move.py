@@ -71,7 +71,7 @@ class WrittenOffMove:
 
 
 class WrittenOffValue(WrittenOffMove):
-    """The lost transaction sets fields of `task`, draws 1 from `hose`, and creates `order` on B. `readers` join later."""
+    """The lost transaction sets fields of `task`, draws from `hose`, and creates `order` on B. `readers` join later."""
 
     def __init__(self, *replica_sets: str) -> None:
         super().__init__("AB")
