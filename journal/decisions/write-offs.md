@@ -76,11 +76,12 @@ model allowed that. Without the allowance, 18 of about 1,700 seeds failed: moves
 | Drop every repair whose author had not heard of the write-off | Rejected on paper. Nobody knows the lost stamp, so that is every repair of the fleet, and moves still carry values. |
 | Write the copying entry off, and reissue it without the version | Rejected on paper. It needs the operator's signature, and two archives could reissue different contents under one dot. |
 | Each holder of a trimmed copy reports its stamps | Rejected on paper. Every lost entry would cause several notices and replacements, also if nothing copied it, and a snapshot leaves no trimmed copy. |
-| **A device with a whole log reports the versions that have no original, and boards exclude them like those of a void copy** | Chosen. The model passes 16,000 seeds. |
+| **A device with a whole log reports the versions that have no original, and boards exclude them like those of a void copy** | Chosen. Of 22,000 seeds, one still failed on a write-off (below), and one on the oracle. |
 
 - **The notice has a dot that no entry has, void in every cut.** My first design used the copying entry's dot, which can also be a void copy. The second used an empty entry of the archive, but a step could end between the copy and that entry.
 - **The search keeps no state.** Each flushed state has been searched, so only the versions gained since then count, and nearly all have their original in the new entries. Otherwise it reads the whole log, as the rebuild then does.
   Only fleets with a write-off pay for it. That cost was not measured.
+- **A retraction is a copy too.** In seed 18724, a tablet that still showed the lost move retracted the mark of the move before it, which then stayed unlisted. Its original is the departure that names that move.
 - **A wrong report heals itself.** The original stays in its slot, and a repair carries it again. So the search does not wait for other missing entries.
 - **A task whose create is lost keeps none of its values,** also if a move has carried them. A task that was only edited never had them.
 - **An upgrade does not search.** A half transaction that 0.5.0 already shows stays, until an archive is rebuilt or refilled: users have worked with that state.
@@ -99,3 +100,4 @@ The receiver cannot. Let A store X and Z, and P store Y and Z. Both have joined 
 
 A slot has stamps but no dots, and a write-off has a dot but no stamp, since nobody has T. With equal cuts, and a later entry as the head of X, A and P thus have the same data in both histories, and any rule breaks one promise. Holding the move back breaks Saved, for every
 move of every tablet that has not heard of the write-off. A dot in each version would tell the two apart for new writes. It changes slots, slices and every codec model, and was neither built nor measured.
+So this is an open bug, and no proof that every design has it.

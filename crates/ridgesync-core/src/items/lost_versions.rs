@@ -18,6 +18,8 @@ use crate::{BoardId, EntryRef, Stamp};
 enum Write<'a> {
     /// `None` is a delete.
     Location(Option<BoardId>),
+    /// A departure from the board has ended the move with that stamp. A repair copies that as a retraction.
+    Departure(BoardId),
     /// The value is `None` if it is absent.
     Field(&'a [u8], Option<ValueRef<'a>>),
 }
@@ -89,10 +91,12 @@ impl<'a> VersionSearch<'a> {
 }
 
 impl<'a> RepairScope<'a> {
-    /// The winning key, the moves that are listed as lost, and the winning version of each field.
+    /// The winning key, the verdicts on moves, and the winning version of each field.
     fn list_effective_versions(&self) -> impl Iterator<Item = Version<'a>> {
         let winner = self.find_winner().map(|key| (key.stamp, Write::Location(key.board)));
         let marks = self.slots().iter().flat_map(|(_, slot)| slot.lost_moves.list_marks());
+        let judged = self.slots().iter().filter(|(_, slot)| slot.lost_moves.count_verdicts() > 0);
+        let retracted = judged.flat_map(|(_, slot)| slot.list_stored_keys()).filter(|key| key.is_retracted);
         let slots = self.slots().iter();
         let mut registers: SmallVec<[Register<'a>; 16]> =
             slots.flat_map(|(board, slot)| slot.content.registers(*board)).collect();
@@ -103,6 +107,7 @@ impl<'a> RepairScope<'a> {
         let fields = registers.into_iter().map(|field| (field.stamp, Write::Field(field.name, field.value)));
         (winner.into_iter())
             .chain(marks.map(|(board, stamp)| (stamp, Write::Location(Some(board)))))
+            .chain(retracted.filter_map(|key| Some((key.stamp, Write::Departure(key.board?)))))
             .chain(fields)
     }
 
@@ -135,7 +140,9 @@ fn list_originals<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Vers
         let field = version.field;
         [None, Some(field.value)].map(|value| (field.stamp, Write::Field(field.name, value)))
     });
-    location.map(|(stamp, board)| (stamp, Write::Location(board))).into_iter().chain(fields)
+    let facts = logged.operation.facts.filter(|_| logged.operation.is_departure());
+    let departure = facts.map(|facts| (facts.ended_move, Write::Departure(logged.board)));
+    location.map(|(stamp, board)| (stamp, Write::Location(board))).into_iter().chain(departure).chain(fields)
 }
 
 /// The versions that `logged` lists, with or without their values.

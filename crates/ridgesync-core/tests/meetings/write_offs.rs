@@ -1,6 +1,6 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
-use ridgesync_core::items::{BoardUpdate, Value};
+use ridgesync_core::items::{BoardUpdate, Conflict, Value};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
 
@@ -568,5 +568,30 @@ fn a_tablet_that_rebases_at_a_mate_removes_a_written_off_value_from_its_own_move
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, mate, true));
     for device in [TABLET, mate] {
         assert_eq!((list_copies(&fleet, device), fleet.get_count(device, 'X')), expected, "device {device}");
+    }
+}
+
+#[test]
+fn a_move_that_only_a_written_off_one_had_followed_is_listed_as_lost() {
+    let mut fleet = Fleet::new(&["XYZ", "XYZ", "*"]);
+    let [x, y] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task"}]));
+    fleet.meet_all();
+    move_task(&mut fleet, AUTHOR, 'X', 'Y');
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let lost =
+        fleet.commit(AUTHOR, json!([{"op": "move", "board": y, "item": "task", "to": fleet.boards[&'Z']}]));
+    fleet.pass_time(20);
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    // The archive marks the move to Y, and the tablet retracts that mark.
+    (0..3).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    write_off(&mut fleet, ARCHIVE, lost);
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    for device in [TABLET, ARCHIVE] {
+        let conflicts = fleet.replicas[device].view().list_conflicts(fleet.boards[&'Z']).unwrap();
+        assert!(matches!(conflicts[..], [Conflict::SupersededMove { to, .. }] if to == y), "{conflicts:?}");
     }
 }
