@@ -67,6 +67,8 @@ struct ReleasedFleet {
     nodes: BTreeMap<String, Node>,
     /// The wall time between the recording and this run.
     elapsed_s: i64,
+    /// Whether its entries lack request hashes, so that the upgrade of the dispatcher commits one that announces them.
+    announces_requests: bool,
 }
 
 impl ReleasedFleet {
@@ -81,7 +83,13 @@ impl ReleasedFleet {
                 fs::rename(entry.path(), fleet.0.path().join(entry.file_name())).unwrap();
             }
             let expected = serde_json::from_slice(&fs::read(fleet.get_path("expected.json")).unwrap());
-            Self { fleet, expected: expected.unwrap(), nodes: BTreeMap::new(), elapsed_s: 0 }
+            Self {
+                fleet,
+                expected: expected.unwrap(),
+                nodes: BTreeMap::new(),
+                elapsed_s: 0,
+                announces_requests: matches!(label, "format 2" | "format 3"),
+            }
         })
     }
 
@@ -206,7 +214,12 @@ async fn every_device_shows_what_the_released_binary_showed() {
                     let counts_repair =
                         ["repair_count", "unarchived_count", "unforwarded_count", "undelivered_count"]
                             .contains(&key.as_str());
-                    if counts_repair && node.info().is_archive && has_separated_task {
+                    let counts_announcement = counts_repair
+                        && key != "repair_count"
+                        && name == "dispatcher"
+                        && released.announces_requests;
+                    if counts_announcement || (counts_repair && node.info().is_archive && has_separated_task)
+                    {
                         let added_count = status[key].as_i64().unwrap() - value.as_i64().unwrap();
                         assert!((0..=1).contains(&added_count), "{key} of {name} has grown by {added_count}");
                     } else {
