@@ -1,16 +1,16 @@
 //! Tells a restart from a restore, for [`ReplicaConfig::lineage`](ridgesync_core::ReplicaConfig::lineage).
 //!
-//! Each start creates the file `lineage` anew, with the value and that file's own inode number and time of creation. A copy of
-//! the file has others, and so has a later file that a restore overwrites.
+//! Each start creates an empty marker file anew, and writes the value with that marker's inode number and change time to the
+//! file `lineage`. A copy of the marker has others, and so has a later marker that a restore leaves in place.
 
-use std::fs::{self, Metadata};
+use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 use crate::files::open_private_file;
 
 const FILE_NAME: &str = "lineage";
+const MARKER_EXTENSION: &str = "marker";
 
 /// The lineage of the last start in `data_directory`, or a new one if its files may have been replaced since.
 pub(crate) fn renew_lineage(data_directory: &Path) -> u64 {
@@ -26,29 +26,32 @@ pub(crate) fn renew_lineage(data_directory: &Path) -> u64 {
 fn read_lineage(path: &Path) -> Option<u64> {
     let text = fs::read_to_string(path).ok()?;
     let (lineage, identity) = text.split_once(' ')?;
-    lineage.parse().ok().filter(|_| fs::metadata(path).is_ok_and(|other| format_identity(&other) == identity))
+    let is_same_marker = read_identity(&path.with_added_extension(MARKER_EXTENSION)).ok()? == identity;
+    lineage.parse().ok().filter(|_| is_same_marker)
 }
 
 fn write_lineage(path: &Path, lineage: u64) -> io::Result<()> {
-    // The earlier file still exists, so the new one cannot take its inode number.
-    let temporary_path = path.with_added_extension("new");
-    let _ = fs::remove_file(&temporary_path);
-    let mut file = open_private_file(&temporary_path)?;
-    let text = format!("{lineage} {}", format_identity(&file.metadata()?));
-    let result = file.write_all(text.as_bytes());
-    fs::rename(&temporary_path, path).and(result)
+    let marker_path = path.with_added_extension(MARKER_EXTENSION);
+    let _ = fs::remove_file(&marker_path);
+    let _ = fs::remove_file(path);
+    open_private_file(&marker_path)?;
+    open_private_file(path)?.write_all(format!("{lineage} {}", read_identity(&marker_path)?).as_bytes())
 }
 
-fn format_identity(metadata: &Metadata) -> String {
-    #[cfg(unix)]
-    let inode = std::os::unix::fs::MetadataExt::ino(metadata);
-    #[cfg(not(unix))]
-    let inode = 0;
-    let created = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    format!("{inode} {}\n", created.unwrap_or_default().as_nanos())
+#[cfg(unix)]
+fn read_identity(path: &Path) -> io::Result<String> {
+    use std::os::unix::fs::MetadataExt;
+
+    let metadata = fs::metadata(path)?;
+    Ok(format!("{} {}.{:09}\n", metadata.ino(), metadata.ctime(), metadata.ctime_nsec()))
 }
 
-#[cfg(test)]
+#[cfg(not(unix))]
+fn read_identity(_: &Path) -> io::Result<String> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(all(test, unix))]
 mod tests {
     use super::*;
 
@@ -58,6 +61,9 @@ mod tests {
         let [path, backup_path] = [&directory, &backup].map(|other| other.path().join(FILE_NAME));
         let first = renew_lineage(directory.path());
         fs::copy(&path, &backup_path).unwrap();
+        fs::write(backup_path.with_added_extension(MARKER_EXTENSION), "").unwrap();
+        // The change time has the resolution of a timer tick, and the inode number can be used again.
+        std::thread::sleep(std::time::Duration::from_millis(20));
         assert_eq!(renew_lineage(directory.path()), first);
         fs::copy(&backup_path, &path).unwrap();
         assert_ne!(renew_lineage(directory.path()), first);
