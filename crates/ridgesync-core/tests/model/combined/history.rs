@@ -81,6 +81,44 @@ impl History {
         matches!(self.requests[self.commits[commit].request].body, Body::Import(_))
     }
 
+    /// Attributes each write to an item that one of the copies `void_dots` has created to the item of the copy that counts.
+    pub fn redirect_writes(&mut self, void_dots: &DotSet) {
+        let mut redirections = Vec::new();
+        for (commit_index, commit) in self.commits.iter().enumerate() {
+            for (index, write) in commit.writes.iter().enumerate() {
+                let counted = self.find_counted_identity(commit, write, void_dots);
+                redirections.extend(counted.map(|identity| (commit_index, index, identity.to_owned())));
+            }
+        }
+        for (commit, index, identity) in redirections {
+            self.commits[commit].writes[index].identity = identity;
+        }
+    }
+
+    fn find_counted_identity(&self, commit: &Commit, write: &Write, void_dots: &DotSet) -> Option<&str> {
+        let creates = |other: &Commit| {
+            other.writes.iter().any(|other| other.is_create && other.identity == write.identity)
+        };
+        let is_void = |index: &usize| void_dots.contains(self.commits[*index].dot);
+        let earlier =
+            Vec::from_iter(commit.past.iter().copied().filter(|index| creates(&self.commits[*index])));
+        let void = earlier.iter().copied().max().filter(|index| is_void(index) && !creates(commit))?;
+        let copies = &self.requests[self.commits[void].request].copies;
+        let counted = copies.iter().copied().find(|copy| !is_void(copy) && !self.is_written_off(*copy))?;
+        let has_same_id =
+            |other: &&Write| self.item_ids.get(&other.identity) == self.item_ids.get(&write.identity);
+        let identity =
+            &self.commits[counted].writes.iter().filter(has_same_id).find(|other| other.is_create)?.identity;
+        let is_delete = |other: &Write| other.register == Register::Location && other.value.is_none();
+        let deletes_counted = |index: &usize| {
+            self.commits[*index].writes.iter().any(|other| is_delete(other) && other.identity == *identity)
+        };
+        let has_later_create =
+            earlier.iter().any(|index| !is_void(index) && self.commits[*index].past.contains(&counted));
+        let may_show_both = commit.past.contains(&counted) && !commit.past.iter().any(deletes_counted);
+        (!(has_later_create || is_delete(write) && may_show_both)).then_some(identity)
+    }
+
     /// How often `view` shows the request with `index`, if it has a witness on an active board.
     pub fn count_witnesses(&self, view: &View, index: usize) -> Option<i64> {
         let (request, witness) = (&self.requests[index], format_witness(index));

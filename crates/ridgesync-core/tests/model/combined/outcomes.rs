@@ -219,6 +219,10 @@ impl Fleet {
         }
         self.deliver_all();
         self.check_convergence();
+        let void_dots =
+            self.list_devices().into_iter().map(|device| self.get_view(device).excluded_dots().clone());
+        let void_dots = void_dots.reduce(|all, dots| all.union(&dots)).unwrap_or_default();
+        self.history.redirect_writes(&void_dots);
         self.check_values(checks_lost_moves && self.plan.archive_count > 0);
 
         let joiner = self.add_device();
