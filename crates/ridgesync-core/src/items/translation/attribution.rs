@@ -151,7 +151,7 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
                 let seen = arrivals.filter(|event| self.past.contains(event.entry));
                 self.select_by_values(seen.map(|event| event.item).chain([item]), content).unwrap_or(item)
             }
-            _ => (item.or_else(|| self.find_only_task(content)))
+            _ => (item.or_else(|| self.find_only_task(operation, content)))
                 .unwrap_or_else(|| (Birth::from_released_create(board, operation.incarnation), board)),
         }
     }
@@ -248,7 +248,13 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             let was_replaced = std::mem::replace(is_replaced, event.kind == EventKind::Sighting);
             (!was_replaced && event.kind != EventKind::Removal).then_some(event)
         });
-        current.filter(|event| event.brings_values())
+        // A repair can have removed a deleted item's values before a move with addresses has brought another.
+        let mut has_later_move = false;
+        current.filter(|event| event.brings_values()).filter(move |event| {
+            let is_replaced = has_later_move && self.items[&event.item].is_deleted(&self.past);
+            has_later_move |= event.kind == EventKind::AddressedArrival;
+            !is_replaced
+        })
     }
 
     /// The item whose values a slot on `board` shows after `arrivals`.
@@ -275,10 +281,16 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
     }
 
     /// After the write-off of an arrival: the only task that `content` fits, or without that the only task with the id.
-    fn find_only_task(&self, content: Option<&Content<'a>>) -> Option<ItemId> {
+    fn find_only_task(
+        &self,
+        operation: &SliceOperation<'_>,
+        content: Option<&Content<'a>>,
+    ) -> Option<ItemId> {
+        // This release gives a task that has never moved its birth at once, so its untranslated operation follows a move.
+        let may_follow_create = self.may_lack_create && operation.facts.is_none();
         let mut tasks = self.list_tasks().filter(|(item, history)| {
             history.find_created(&self.past).seconds() > 0
-                && content.map_or(!self.may_lack_create, |content| self.fits_content(*item, content))
+                && content.map_or(!may_follow_create, |content| self.fits_content(*item, content))
         });
         tasks.next().filter(|_| tasks.next().is_none()).map(|(item, _)| item)
     }

@@ -133,8 +133,16 @@ impl<'a> TaskHistory<'a> {
 
     /// Whether its winning key in `past` names `board`.
     pub fn is_located(&self, board: BoardId, past: &CausalPast<'_, '_>) -> bool {
-        let winner = self.keys.iter().rfind(|(_, sources)| past.contains_any(sources));
-        winner.is_some_and(|((_, other), _)| *other == Some(board))
+        self.find_location(past) == Some(Some(board))
+    }
+
+    /// Whether its winning key in `past` is that of a delete.
+    pub fn is_deleted(&self, past: &CausalPast<'_, '_>) -> bool {
+        self.find_location(past) == Some(None)
+    }
+
+    fn find_location(&self, past: &CausalPast<'_, '_>) -> Option<Option<BoardId>> {
+        self.keys.iter().rfind(|(_, sources)| past.contains_any(sources)).map(|((_, board), _)| *board)
     }
 
     /// The key of its latest create or move in `past`.
