@@ -9,9 +9,9 @@ model follows what the clients have asked for. The run fails if:
 - with unique ids, an item differs from the model at the end;
 - with `--id-count`, an item that was as in the model is shown twice at the end, or a settled fleet loses it.
 
-Earlier releases merged items with one id, so with `--id-count` a client can have addressed a mixture of two. The model
-cannot judge those, nor two creates of one id on one board, which are one item if they are concurrent. It counts the other
-differences as `wrong_unambiguous`.
+Earlier releases merged items with one id, so with `--id-count` a client can have addressed a mixture of two.
+The model cannot judge those, nor two creates of one id on one board, which are one item if they are
+concurrent. It counts the other differences as `wrong_unambiguous`.
 """
 
 import argparse
@@ -145,7 +145,7 @@ class Run:
             self.ambiguous_titles |= titles if len(titles) > 1 else set()
 
     def record_mixture(self, item: str, shown: ItemState) -> None:
-        """A client addresses `item`. If that has the values, the kind or the board of another, so may its namesakes."""
+        """Marks the titles in `item` as ambiguous if it has the values, kind or board of another item."""
         board, fields, counters = shown
         title = fields["title"]
         has_own_values = all(self.value_titles.get(value, title) == title for value in fields.values())
