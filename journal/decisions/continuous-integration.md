@@ -34,13 +34,11 @@ regression case. A run from an empty target directory on two cores was not measu
 - The regression cases sum to 3,289 s, mostly waiting. With 8 jobs they took 419 s, and with 16 jobs 224 s, both on a loaded machine.
 - `links/short_round_trip` still depends on wall time, and the audit's threads are not deterministic. `links/low_rate_timeout` alone takes 278 s, which bounds the last group.
 
-## An open bug that the audit can meet
+## Bugs that the upgrade audit met in some runs
 
-From 0.3.0, `disk-full` failed on reused ids in two runs. In the one that was traced, the archive's disk was full at its upgrade, and `replica/births.rs` retries a rolled-back
-translation only after `translation_retry_s`. The items then changed during the idle days, and a tablet differed from the archive after a complete meeting.
-`full_archive_defers_translation` shows the delay in every run; whether that tablet converges later is not known. Accepting that violation in CI was tried in `ca6e26e7` and undone: an independent model check found
+From 0.3.0, `disk-full`, `damage` and `gateways-archive-loss` failed on reused ids. This page once said that they had passed since `086ed9a2`. That was wrong: the audit went on failing in about two of
+three runs. [The causes](translated-births.md#what-kept-devices-provisional) are fixed. Accepting the violation of `disk-full` in CI was tried in `ca6e26e7` and undone: an independent model check found
 that the pattern did not test the cause, and that the campaign's later checks would not run.
-The retry should follow free space, not the clock.
 
 ## A simulated backlog that broke Atomic
 
@@ -53,5 +51,4 @@ The checker reports such a value as Atomic. No transaction was shown in part.
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.
 - In one of ten upgrade audits, a tablet that probably still ran 0.5.0 exited with status -1.
 - The six cases `progress/*empt*_relay` have probably lost their trigger, since history no longer expires by age. They need a full relay budget.
-- From 0.3.0, `tablet-loss` (`needs_snapshots` after a complete meeting) and `damage` (a pending task differed) failed on `dacba6ca`, and `gateways-archive-loss` once failed to converge on reused ids.
-  They have passed since `086ed9a2`, which is not shown to be their fix.
+- From 0.3.0, `tablet-loss` failed once on `dacba6ca`, with `needs_snapshots` after a complete meeting. Its directories heal in one meeting of a later build, and it has not recurred.

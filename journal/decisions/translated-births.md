@@ -76,15 +76,61 @@ Small fleets with 60 ids collide far more often. Six new seeds each, before fix 
 | 0.3.0, 0.5.0 | 963 | 87 | 24 | 1 |
 
 Seven such fleets with 40 or 60 ids were upgraded while clients wrote. All converged, with 63 of 1,263 items different from the model, and 7 items were hidden on a
-device at its first read. Those were not traced. The model cannot judge a client that addressed a mixture of two items.
+device at its first read.
 
 An archive with 160,000 transactions and 40,000 tasks first starts in 1.1 s and 95 MB with unique ids, and in 2.6 s and 118 MB with 2,000 ids
 (one run each). Both separated two tasks whose move and edit were that whole log apart. A season's log was not measured.
 
+### The differences from the model
+
+`compare_upgrade.py` now counts a title as *ambiguous* if a client addressed it with the values, the kind or the board of another item, or if its id was created twice on one board. Such a client saw
+a mixture, for example a task with a supply's counter, and concurrent creates are one item by design. That covers 35 to 45% of the items, so the rest is a weaker test. With 60 ids:
+
+| written by | fleets | items | wrong before | wrong after | of those, not ambiguous |
+|---|--:|--:|--:|--:|--:|
+| 0.3.0 | 8 | 1,037 | 384 | 13 | 0 |
+| 0.3.0, upgraded while clients wrote | 12 | 1,961 | | 69 | 1 |
+| 0.3.0, 0.5.0 | 6 | 997 | 78 | 18 | 3 |
+
+One of the four was a lost edit, and is fixed: it went to a deleted namesake whose values a repair had removed. In the other three, release 0.3.0 moved a task to a board whose slot had, or had had, a namesake, and an
+edit there went to the other of the two. They were read, but not reduced to cases. The items that are hidden at a device's first read were not traced.
+
+## What kept devices provisional
+
+*Wrong guess: replacement snapshots do not cross a gateway.* They did. Replaying the directories of failed audits, and a trace of requests and installations, showed these causes:
+
+| cause | fix |
+|---|---|
+| An untranslated repair was replayed on the snapshot. That merged the slots again and caused the next repair, in every round trip. | Such a snapshot waits for one that has the repair. |
+| After the replay of an untranslated edit, a relay kept serving the same snapshot. | The request names a held cut without that entry, so the relay fetches a later one. |
+| A relay knew a request to be direct by the hop count 0, but one for replacements starts at 10. A higher version hid it for good. | Both hop counts are direct. |
+| A translation that a full disk had rolled back waited 600 s. | It also runs once the disk has room for a rewrite of the store. |
+| On a full disk another event upgraded the store first, so the search for supplies that had merged with tasks was skipped. The archive served them without a mark. | The upgrade's own event sets the marks, also on kept snapshots. |
+| Snapshots from an earlier meeting, or a resumed large item, left a group incomplete after a complete meeting. | The final check repeats while any board is provisional, and an outdated large item is sent anew. |
+| A translated copy replaced an applied entry in the log. After a kill, the journal's replay showed one task twice. The audit's one such run fits this, but does not prove it. | That replacement writes a save point. |
+| An archive with a damaged entry could neither translate nor write that entry off. | It lists the entry as missing. |
+
+Refusing every snapshot that lacks any untranslated entry was rejected on paper: a crew that keeps editing would get none. My first fix awaited only the repairs and left the final check
+to a counter. It failed 8 of 56 runs of `disk-full`, `damage` and two other campaigns, which led to the last three rows.
+
+## Write-offs
+
+An edit whose arrival is written off became an item of its own whenever any entry of an old release was lost, also with a unique id. `gateways-write-off` found that. An edit of this release is untranslated only if its task
+has moved, so it now goes to the only task with its id.
+
+Two cases remain. With several such tasks, or for an edit that 0.3.0 wrote, two histories can have the same surviving entries and different right answers, so no rule is exact. And an archive that had the move
+has translated the edit before any write-off existed. One dot then has two contents, and a late reissue cannot join them: `late_reissue_splits_archives`.
+
+| option | verdict |
+|---|---|
+| Each archive repairs all tasks of an id when a namesake's slot appears | Built. The archives then agreed, but showed the edit on both items. They still differed if the operation was a delete. Not kept. |
+| Translate again when the reissue arrives | The original bytes are gone, and tablets hold the first translation and can refill an archive with it. Not built. |
+| Hold the edit back until the reissue arrives | It may never arrive, and the write-off exists to end that wait. Not built. |
+| The archive that had the move issues a notice with its translation, which boards apply in place of any other | Probably exact. It needs the exclusion and the snapshot tags of void copies for a second purpose. Not built. |
+
 ## Limits
 
 - Two provisional tasks can show as one until snapshots arrive. No local rule is exact: two arrivals from unstored boards look the same for one task and for two.
-- A translation is final. If a write-off has removed the arrival of a shared id, and its reissue comes later, the edit stays an item of its own. An archive
-  that had the arrival translates it otherwise. This is reasoned, and has no test.
+- A gateway that applies an untranslated entry serves no replacement until it has met an archive again. So a crew that edits provisional tasks before each visit of a courier stays provisional. This is reasoned.
 - A late operation on a shared id costs an archive one pass over its log. An archive with damaged entries is provisional until they return or are written off.
 - An accepted conflict of a task that 0.4 or 0.5 had given a birth is listed again. This too is reasoned.
