@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 
 use super::selection::{select_slowest_tablets, select_tablets};
+use super::shift_change::ShiftChangeOptions;
 use crate::generate::{GenerateOptions, generate_scenario};
 use crate::prepare::CatchUpPeriod;
 use crate::scenario::Scenario;
@@ -41,12 +42,15 @@ pub struct BenchmarkArguments {
         default_value = "20,40,120,700,1400"
     )]
     pub crew_round_trips_ms: Vec<u64>,
-    /// In `archive-load`, one tablet in this many has changed all its boards. 0 means none.
+    /// In `shift-change`, one crew in this many has changed all its boards. 0 means none.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub reassignment_interval: usize,
-    /// The number of tablets that catch up at once in `archive-load` and `failover`.
-    #[arg(long = "sessions", value_name = "COUNT", default_value_t = 500)]
-    pub session_count: usize,
+    /// The number of tablets that return at once in `shift-change` [default: 500, or all that --prepared-dir has].
+    #[arg(long = "sessions", value_name = "COUNT")]
+    pub session_count: Option<usize>,
+    /// Measure this `ridgesync` binary, such as an earlier release. It also prepares the data directories.
+    #[arg(long, value_name = "FILE")]
+    pub executable: Option<PathBuf>,
     /// In `headquarters`, also time the console, with the browser tools that `npm ci` has installed in this directory.
     #[arg(long = "console-dir", value_name = "DIR")]
     pub console_directory: Option<PathBuf>,
@@ -54,6 +58,9 @@ pub struct BenchmarkArguments {
     /// describe the scenario, the tablets and the hours are ignored.
     #[arg(long = "prepared-dir", value_name = "DIR")]
     pub prepared_directory: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Options of shift-change")]
+    #[allow(missing_docs)]
+    pub shift_change: ShiftChangeOptions,
     #[command(flatten, next_help_heading = "Generator options")]
     #[allow(missing_docs)]
     pub generator: GenerateOptions,
@@ -62,6 +69,8 @@ pub struct BenchmarkArguments {
 /// One table of figures.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Measurement {
+    /// Many tablets return at once, alone or as crews, over links with loss and stalls and while an archive fails.
+    ShiftChange,
     /// Each tablet catches up from the archive over the satellite link.
     CatchUp,
     /// Each tablet catches up from a gateway, against the same from the archive.

@@ -1,11 +1,9 @@
 //! The main job: a tablet that has been offline catches up over the satellite link.
 
-use anyhow::{Context, Result, ensure};
-use ridgesync::http::types::ReadRequest;
-use ridgesync_core::DotSet;
+use anyhow::{Result, ensure};
 
 use super::table::Table;
-use super::testbed::{Device, MEGABYTE, SATELLITE_BYTES_PER_S, Testbed, to_milliseconds};
+use super::testbed::{MEGABYTE, SATELLITE_BYTES_PER_S, Testbed, to_milliseconds};
 use crate::prepare::GATEWAY_NAME;
 
 /// The tablets meet one archive in turn, so each also receives what the earlier ones uploaded.
@@ -61,13 +59,13 @@ pub(super) fn measure_gateway(testbed: &Testbed, tablet_names: &[String]) -> Res
         testbed.describe_satellite_link(),
         uplink.bytes
     ));
-    let (archived, mut tablets) = (read_cut(&archive)?, Vec::new());
+    let (archived, mut tablets) = (archive.read_cut()?, Vec::new());
     for ((index, name), expected) in tablet_names.iter().enumerate().zip(from_archive) {
         let tablet = testbed.start_device(name)?;
         let actual = testbed.run_until_current(&tablet, &gateway, index)?;
         gateway.run_meeting(&archive, testbed.create_satellite_link(0), true)?;
         ensure!(
-            archived.is_subset(&read_cut(&tablet)?),
+            archived.is_subset(&tablet.read_cut()?),
             "the gateway did not bring tablet {name:?} up to date"
         );
         let cells = [
@@ -82,13 +80,4 @@ pub(super) fn measure_gateway(testbed: &Testbed, tablet_names: &[String]) -> Res
     }
     tablets.iter().try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
     Ok(table.with_summary())
-}
-
-fn read_cut(device: &Device) -> Result<DotSet> {
-    let read = device.client.read(&ReadRequest {
-        boards: Some(Vec::new()),
-        include_cut: true,
-        ..Default::default()
-    })?;
-    Ok(DotSet::from_prefixes(read.cut.context("the read has no cut")?))
 }

@@ -9,6 +9,7 @@ mod failover;
 mod features;
 mod headquarters;
 mod selection;
+mod shift_change;
 mod small_syncs;
 mod table;
 mod tablet;
@@ -18,18 +19,27 @@ mod workload;
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 pub use arguments::{BenchmarkArguments, Measurement};
 pub use selection::select_tablets;
+pub use shift_change::{Fault, ShiftChangeOptions};
 pub use table::Table;
 
 use crate::run::create_temporary_directory;
+use crate::run::packet_link::enter_network_namespace;
 use testbed::Testbed;
 use workload::Workload;
 
-/// Runs `fleet benchmark` with the running executable as the nodes.
+/// Runs `fleet benchmark` with `--executable` or the running executable as the nodes.
+///
+/// For packet links it moves the process into a network namespace, so call it before the process starts a thread.
 pub fn run_benchmark_command(arguments: &BenchmarkArguments) -> Result<()> {
+    if arguments.measurements.contains(&Measurement::ShiftChange)
+        && arguments.shift_change.uses_packet_links()
+    {
+        enter_network_namespace(&arguments.shift_change.tcp_settings)?;
+    }
     let executable = std::env::current_exe().context("cannot find the ridgesync executable")?;
     run_benchmark(arguments, &executable, |_, table| println!("{table}"))
 }
@@ -41,11 +51,16 @@ pub fn run_benchmark(
     executable: &Path,
     mut on_result: impl FnMut(Measurement, Table),
 ) -> Result<()> {
+    ensure!(
+        arguments.executable.is_none() || !arguments.runs_node_in_process(),
+        "`features` and `headquarters` run a node in this process, and so cannot measure --executable"
+    );
+    let executable = arguments.executable.as_deref().unwrap_or(executable);
     let temporary_directory = create_temporary_directory()?;
     ridgesync::raise_descriptor_limit();
     let directory =
         &arguments.prepared_directory.clone().unwrap_or(temporary_directory.path().join("prepared"));
-    let workload = Workload::prepare(arguments, directory)?;
+    let workload = Workload::prepare(arguments, directory, temporary_directory.path())?;
     for &measurement in &arguments.measurements {
         let testbed = &Testbed::new(
             executable,
@@ -55,6 +70,12 @@ pub fn run_benchmark(
             !arguments.no_relay,
         )?;
         let table = match measurement {
+            Measurement::ShiftChange => shift_change::measure_shift_change(
+                testbed,
+                &arguments.shift_change,
+                &workload.select_returning_tablets(arguments)?,
+                arguments.reassignment_interval,
+            ),
             Measurement::CatchUp => catch_up::measure_catch_ups(testbed, &workload.tablets),
             Measurement::Gateway => catch_up::measure_gateway(testbed, &workload.tablets),
             Measurement::SmallSyncs => small_syncs::measure_small_syncs(testbed, &workload.tablets),

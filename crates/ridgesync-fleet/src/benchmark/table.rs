@@ -8,18 +8,24 @@ pub struct Table {
     title: String,
     column_names: Vec<&'static str>,
     rows: Vec<(String, Vec<f64>)>,
+    notes: Vec<String>,
 }
 
 impl Table {
     /// A table without rows.
     pub fn new(title: impl Into<String>) -> Self {
-        Self { title: title.into(), column_names: Vec::new(), rows: Vec::new() }
+        Self { title: title.into(), column_names: Vec::new(), rows: Vec::new(), notes: Vec::new() }
     }
 
     /// Appends a row of `(column name, value)`. All rows have the same columns.
     pub fn add_row(&mut self, label: &str, cells: &[(&'static str, f64)]) {
         self.column_names = cells.iter().map(|(name, _)| *name).collect();
         self.rows.push((label.to_owned(), cells.iter().map(|(_, value)| *value).collect()));
+    }
+
+    /// Appends a line below the rows.
+    pub fn add_note(&mut self, note: String) {
+        self.notes.push(note);
     }
 
     /// Appends a row with five quantiles of `values`.
@@ -69,7 +75,10 @@ impl fmt::Display for Table {
         for (label, values) in &self.rows {
             writeln!(formatter, "{}", format_line(label, values.iter().map(format_number).collect()))?;
         }
-        Ok(())
+        if !self.notes.is_empty() {
+            writeln!(formatter)?;
+        }
+        self.notes.iter().try_for_each(|note| writeln!(formatter, "- {note}"))
     }
 }
 

@@ -10,7 +10,7 @@ use ridgesync::http::client::Client;
 use ridgesync::http::types::{ReadRequest, SyncRequest};
 use ridgesync::{Enrollment, PeerConfig, SyncReport};
 use ridgesync_core::items::Operation;
-use ridgesync_core::{BoardId, BoardStatus, DeviceId};
+use ridgesync_core::{BoardId, BoardStatus, DeviceId, DotSet};
 use tempfile::TempDir;
 
 use crate::prepare::{ARCHIVE_NAME, FLEET_NAME, GATEWAY_NAME};
@@ -100,6 +100,10 @@ impl Testbed {
         &self.executable
     }
 
+    pub fn is_unshaped(&self) -> bool {
+        self.is_unshaped
+    }
+
     /// Returns a new copy of the prepared data directory `name`, which replaces any earlier one.
     pub fn copy_data_directory(&self, name: &str) -> Result<PathBuf> {
         let directory = self.work_directory().join(name);
@@ -136,14 +140,12 @@ impl Testbed {
 
     /// Starts the device `name` as it was prepared. An earlier process of it must have ended.
     pub fn start_device(&self, name: &str) -> Result<Device> {
-        let device = Device::start(&NodeCommand::new(&self.executable, self.copy_data_directory(name)?))?;
-        let status = device.client.get_status()?.replica;
-        ensure!(
-            (status.active_board_count > 0 || name == GATEWAY_NAME) && status.joining_board_count == 0,
-            "data directory {name:?} did not open with its boards; the node's log ends with:\n{}",
-            device.process.read_log_tail()
-        );
-        Ok(device)
+        Device::start_prepared(&self.create_command(name)?)
+    }
+
+    /// The command that starts a new copy of the prepared data directory `name`.
+    pub fn create_command(&self, name: &str) -> Result<NodeCommand> {
+        Ok(NodeCommand::new(&self.executable, self.copy_data_directory(name)?))
     }
 
     /// Lets `tablet` meet `peer` over the satellite link with `link_index`.
@@ -173,9 +175,7 @@ impl Testbed {
     /// Like [`Testbed::create_satellite_link`], with another `round_trip`.
     pub fn create_slow_link(&self, index: usize, round_trip: Duration) -> LinkConditions {
         let conditions = match self.is_unshaped {
-            true => {
-                LinkConditions { is_metered: true, handshake_delay: round_trip, ..LinkConditions::default() }
-            }
+            true => LinkConditions::unshaped(round_trip),
             false => LinkConditions::shaped(SATELLITE_BYTES_PER_S, round_trip),
         };
         LinkConditions { address_index: index as u32 + 1, ..conditions }
@@ -200,6 +200,29 @@ impl Device {
         let start_duration = start.elapsed();
         let client = Client::from_data_directory(&command.data_directory)?.with_timeout(TIMEOUT);
         Ok(Self { process, client, start_duration })
+    }
+
+    /// Like [`Device::start`], and fails unless the node has opened the boards that were prepared.
+    pub fn start_prepared(command: &NodeCommand) -> Result<Self> {
+        let device = Self::start(command)?;
+        let (name, status) = (device.get_name(), device.client.get_status()?.replica);
+        ensure!(
+            (status.active_board_count > 0 || name == GATEWAY_NAME) && status.joining_board_count == 0,
+            "data directory {name:?} did not open with its boards; the node's log ends with:\n{}",
+            device.process.read_log_tail()
+        );
+        Ok(device)
+    }
+
+    /// The name of its data directory.
+    pub fn get_name(&self) -> String {
+        self.process.command().data_directory.file_name().unwrap_or_default().to_string_lossy().into_owned()
+    }
+
+    /// The transactions that it shows.
+    pub fn read_cut(&self) -> Result<DotSet> {
+        let request = ReadRequest { boards: Some(Vec::new()), include_cut: true, ..Default::default() };
+        Ok(DotSet::from_prefixes(self.client.read(&request)?.cut.context("the read has no cut")?))
     }
 
     /// A link that leads to this device.

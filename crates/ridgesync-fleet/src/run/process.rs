@@ -31,6 +31,8 @@ pub struct NodeCommand {
     pub arguments: Vec<String>,
     /// Further environment variables.
     pub environment: Vec<(String, OsString)>,
+    /// The indexes of the cores on which the node may run; by default all. It needs Linux.
+    pub cores: Option<Vec<usize>>,
     /// How long the node may take to print its ready line, or to stop cleanly.
     pub timeout: Duration,
 }
@@ -46,6 +48,7 @@ impl NodeCommand {
             listen_address: (Ipv4Addr::LOCALHOST, 0).into(),
             arguments: Vec::new(),
             environment: Vec::new(),
+            cores: None,
             timeout: Duration::from_secs(300),
         }
     }
@@ -65,6 +68,9 @@ impl NodeCommand {
             }
         }
         command.envs(self.environment.iter().cloned());
+        if let Some(cores) = &self.cores {
+            super::cores::restrict_cores(&mut command, cores)?;
+        }
         let child = spawn_dependent_child(command)
             .with_context(|| format!("cannot start executable {}", self.executable.display()))?;
         let mut child = ChildGuard(child);

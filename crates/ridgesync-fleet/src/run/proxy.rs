@@ -96,6 +96,11 @@ impl LinkConditions {
         Self { rate: Some(Rate::new(bytes_per_s)), round_trip, ..Self::default() }
     }
 
+    /// A metered link at full speed, on which only the handshake takes `round_trip`.
+    pub fn unshaped(round_trip: Duration) -> Self {
+        Self { is_metered: true, handshake_delay: round_trip, ..Self::default() }
+    }
+
     fn get_loopback_address(&self) -> SocketAddr {
         let offset = if cfg!(target_os = "linux") { self.address_index % 0xff_fff0 } else { 0 };
         (Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + offset), 0).into()
@@ -140,6 +145,7 @@ impl Proxy {
             conditions,
             admitted_bytes: AtomicU64::new(0),
             delivered_bytes: AtomicU64::new(0),
+            uploaded_bytes: AtomicU64::new(0),
             is_cut: watch::Sender::new(is_cut),
         });
         RUNTIME.spawn(accept_connections(listener, link.clone()));
@@ -155,6 +161,11 @@ impl Proxy {
     /// The bytes delivered so far, in both directions.
     pub fn byte_count(&self) -> u64 {
         self.link.delivered_bytes.load(Ordering::SeqCst)
+    }
+
+    /// The part of [`Proxy::byte_count`] that went to the target.
+    pub fn uploaded_byte_count(&self) -> u64 {
+        self.link.uploaded_bytes.load(Ordering::SeqCst)
     }
 
     /// Whether the link has been cut, by [`Proxy::cut`] by the byte limit or by the time.
@@ -180,6 +191,7 @@ struct Link {
     conditions: LinkConditions,
     admitted_bytes: AtomicU64,
     delivered_bytes: AtomicU64,
+    uploaded_bytes: AtomicU64,
     is_cut: watch::Sender<bool>,
 }
 
@@ -232,12 +244,20 @@ impl Link {
         }
     }
 
-    async fn deliver_chunks(&self, mut chunks: mpsc::Receiver<Chunk>, destination: &mut OwnedWriteHalf) {
+    async fn deliver_chunks(
+        &self,
+        mut chunks: mpsc::Receiver<Chunk>,
+        destination: &mut OwnedWriteHalf,
+        is_upload: bool,
+    ) {
         while let Some((delivery_time, bytes)) = chunks.recv().await {
             sleep_if_before(delivery_time).await;
             // Counted first, so that the count includes whatever a peer has received.
             let length = bytes.len() as u64;
             let total = self.delivered_bytes.fetch_add(length, Ordering::SeqCst) + length;
+            if is_upload {
+                self.uploaded_bytes.fetch_add(length, Ordering::SeqCst);
+            }
             // A destination that has gone is noticed by the other direction, as end-of-file.
             let _ = destination.write_all(&bytes).await;
             if self.conditions.byte_limit.is_some_and(|limit| total >= limit) {
@@ -250,8 +270,9 @@ impl Link {
         &self,
         mut source: OwnedReadHalf,
         mut destination: OwnedWriteHalf,
-        delay: Duration,
+        is_upload: bool,
     ) {
+        let delay = if is_upload { Duration::ZERO } else { self.conditions.handshake_delay };
         let is_shaped = self.conditions.rate.is_some() || !self.conditions.round_trip.is_zero();
         let (sender, receiver) = mpsc::channel(if is_shaped {
             MAX_SHAPED_CHUNKS_IN_FLIGHT
@@ -261,7 +282,7 @@ impl Link {
         self.run_until_cut(async {
             tokio::join!(
                 self.receive_chunks(&mut source, sender, delay),
-                self.deliver_chunks(receiver, &mut destination)
+                self.deliver_chunks(receiver, &mut destination, is_upload)
             )
         })
         .await;
@@ -299,8 +320,8 @@ async fn forward_connection(client: TcpStream, link: Arc<Link>) {
     let (client_reader, client_writer) = client.into_split();
     let (server_reader, server_writer) = server.into_split();
     tokio::join!(
-        link.forward_stream(client_reader, server_writer, Duration::ZERO),
-        link.forward_stream(server_reader, client_writer, link.conditions.handshake_delay)
+        link.forward_stream(client_reader, server_writer, true),
+        link.forward_stream(server_reader, client_writer, false)
     );
 }
 
@@ -336,7 +357,7 @@ mod tests {
         server.write_all(b"reply").unwrap();
         drop(server);
         assert_eq!(read_all(&mut client), b"reply");
-        assert_eq!(proxy.byte_count(), 20_005);
+        assert_eq!((proxy.byte_count(), proxy.uploaded_byte_count()), (20_005, 20_000));
     }
 
     #[test]
