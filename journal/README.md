@@ -52,6 +52,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [history-index](decisions/history-index.md) | An archive's index from items to transactions. |
 | [hold-back-memory](decisions/hold-back-memory.md) | Memory for held-back entries follows the writers. |
 | [hold-back](decisions/hold-back.md) | The sender withholds a backlog that the receiver could only hold back. |
+| [holders](decisions/holders.md) | A holder is confirmed only by its own report: by its last own entry, or by an age from a run that the archive's store continues. |
 | [http](decisions/http.md) | Streamed reads, errors, OpenAPI and idle connections. |
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
@@ -59,6 +60,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [link-class](decisions/link-class.md) | Declared and measured links. |
 | [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
+| [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
@@ -88,8 +90,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
 | [simulator-model](decisions/simulator-model.md) | The simulator's model |
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
+| [state-parts](decisions/state-parts.md) | `State` became parts with private fields and their own events, so that each invariant has one owner. |
 | [state-transfer-codec](decisions/state-transfer-codec.md) | The codec of state transfers, and its floor. |
 | [state-transfer](decisions/state-transfer.md) | One staged transfer for catch-ups and joins. |
+| [storage-ownership](decisions/storage-ownership.md) | The `Storage` type, and why faults are injected below it instead of through a trait. |
 | [store-format-6](decisions/store-format-6.md) | Store format 6 and protocol 6 |
 | [store](decisions/store.md) | SQLite, the layout of the log, damage and a full disk. The causes of errors **superseded** by disk-faults. |
 | [tablet-cpu](decisions/tablet-cpu.md) | A tablet's CPU time in a catch-up, and the time beyond the link. |
