@@ -88,7 +88,7 @@ impl ReleasedFleet {
                 expected: expected.unwrap(),
                 nodes: BTreeMap::new(),
                 elapsed_s: 0,
-                announces_requests: matches!(label, "format 2" | "format 3"),
+                announces_requests: matches!(label, "format 2" | "format 3" | "format 5 with faults"),
             }
         })
     }
