@@ -6,6 +6,8 @@ mod messages;
 mod receiver;
 mod selection;
 mod sender;
+#[cfg(test)]
+mod tests;
 
 pub(super) use self::messages::*;
 use self::receiver::Receiver;

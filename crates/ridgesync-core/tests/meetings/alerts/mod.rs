@@ -1,6 +1,7 @@
 //! Alerts and their acknowledgements.
 
 mod delivery;
+mod latency;
 mod limits;
 mod random_meetings;
 
