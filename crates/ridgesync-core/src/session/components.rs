@@ -139,6 +139,9 @@ impl Components {
                 self.opening.remember_class(is_uplink, inputs, channel);
             }
             Message::Alerts(message) => self.alerts.receive_message(message, inputs, channel)?,
+            Message::AlertScope(statement) if !statement.needs_base() => {
+                self.alerts.receive_scope(statement, inputs, peer, channel)?
+            }
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
             Message::NoticeSummary(summary) => self.notices.receive_summary(summary)?,
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
@@ -350,8 +353,8 @@ impl Components {
         {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
+        self.alerts.poll_own_scope(self.opening.has_sets, inputs, channel);
         if self.opening.has_sets {
-            self.alerts.poll_own_scope(inputs, channel);
             if may_fetch && !channel.lifecycle.is_serving_only() && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));

@@ -40,8 +40,8 @@ const DOUBLE_TAP_INTERVAL_MS = 500;
 
 export class AlertView {
   #listedCount = PAGE_ALERT_COUNT;
-  /** The ids of the unacknowledged alerts in the banner, and when they last changed. */
-  #banner = { ids: "", changeTimeMs: 0 };
+  /** The ids of the unacknowledged alerts in the banner, and when they last replaced others. */
+  #banner = { ids: "", changeTimeMs: -Infinity };
   #requestRefresh;
 
   /** @param {() => void} requestRefresh */
@@ -66,7 +66,8 @@ export class AlertView {
   /** @param {AlertList} list @param {(board: string) => string} getBoardName */
   #renderBanner({ alerts, total_count: totalCount }, getBoardName) {
     const ids = alerts.map(({ id }) => id).join();
-    if (ids !== this.#banner.ids) this.#banner = { ids, changeTimeMs: performance.now() };
+    if (ids !== this.#banner.ids)
+      this.#banner = { ids, changeTimeMs: this.#banner.ids ? performance.now() : -Infinity };
     const rows = [...alerts].reverse().map((alert) => this.#createRow(alert, getBoardName, []));
     if (totalCount > alerts.length)
       rows.push(createParagraph(`${formatCount(totalCount - alerts.length, "earlier alert")} to acknowledge.`));

@@ -71,6 +71,13 @@ test("the banner shows the latest alerts first, and the earlier ones as those ar
   await page.getByText("2 earlier alerts to acknowledge.").waitFor();
   await page.getByText("From hq (revoked: check this alert)").first().waitFor();
   await checkLayout(page, "many-alerts");
+  await tapButton(page, "Sync");
+  const [banner, form] = await Promise.all([
+    page.locator("#alert-banner").boundingBox(),
+    page.getByRole("dialog").boundingBox(),
+  ]);
+  assert.ok(banner && form && form.y >= banner.y + banner.height, "a form covers the banner");
+  await tapButton(page, "Close");
   await acknowledgeAlert(page, "Order 5");
   await page.getByRole("button", { name: "Alerts (4)" }).waitFor();
   const texts = await page.locator("#alert-banner .title").allTextContents();

@@ -64,4 +64,12 @@ pub enum StatedScope {
     Paused,
     All,
     Boards(SetRef<BoardSet>),
+    /// Boards, coded against the empty set. A statement with them needs no base.
+    Encoded(Vec<u8>),
+}
+
+impl ScopeStatement {
+    pub fn needs_base(&self) -> bool {
+        !matches!(self.scope, StatedScope::Encoded(_))
+    }
 }

@@ -93,15 +93,15 @@ impl AlertExchange {
         self.sender.poll_records(serve, inputs, peer, channel)
     }
 
-    /// Names this side's own boards, if the peer needs them. The set tables must have started.
-    pub fn poll_own_scope(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        self.receiver.poll_scope(Tier::Own, false, inputs, channel);
+    /// Names this side's own boards, if the peer needs them. A follower has no set tables while its leader downloads.
+    pub fn poll_own_scope(&mut self, has_sets: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
+        self.receiver.poll_scope(Tier::Own, (false, has_sets), inputs, channel);
     }
 
-    /// The same for the boards that it carries, unless a crew mate downloads those.
+    /// The same for the boards that it carries, unless a crew mate downloads those. The set tables must have started.
     pub fn poll_carried_scope(&mut self, crew: &CrewRole, inputs: &Inputs<'_>, channel: &mut Channel) {
         let is_paused = !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link);
-        self.receiver.poll_scope(Tier::Carried, is_paused, inputs, channel);
+        self.receiver.poll_scope(Tier::Carried, (is_paused, true), inputs, channel);
     }
 
     /// Whether the meeting may end.

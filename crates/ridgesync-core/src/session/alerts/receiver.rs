@@ -124,7 +124,14 @@ impl Receiver {
     }
 
     /// States the scope of `tier` if the peer has asked for it or is about to, and whenever the stated one changes.
-    pub fn poll_scope(&mut self, tier: Tier, is_paused: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
+    /// `has_sets` says that the set tables have started.
+    pub fn poll_scope(
+        &mut self,
+        tier: Tier,
+        (is_paused, has_sets): (bool, bool),
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) {
         let (state, has_positions) = (inputs.state, self.get_positions().is_some());
         let (progress, statement) =
             (&mut self.progress.tiers[tier as usize], &mut self.statements[tier as usize]);
@@ -137,7 +144,7 @@ impl Receiver {
         if state.role().is_archive() || !(is_requested || uses_alerts && !is_checked) {
             return;
         }
-        statement.checked = Some((ViewId::new(inputs.view), is_paused, is_scarce));
+        statement.checked = has_sets.then(|| (ViewId::new(inputs.view), is_paused, is_scarce));
         let scope = (!is_paused).then(|| match tier {
             Tier::Own => state.get_own_alert_scope(),
             Tier::Carried if is_scarce && !inputs.config.is_courier => {
@@ -149,6 +156,7 @@ impl Receiver {
         let is_due = match (&statement.scope, &scope) {
             (Some(stated), _) => *stated != scope,
             (None, None) => false,
+            (None, Some(_)) if !has_sets => has_grown && inputs.config.is_dialer,
             // It takes a few bytes, and saves a round trip. The boards of a neighborhood take more.
             (None, Some(Scope::Only(_))) if tier == Tier::Own => progress.boards.is_some() || !has_positions,
             (None, Some(Scope::Only(_))) => has_grown,
@@ -166,7 +174,10 @@ impl Receiver {
             tier,
             scope: match &scope {
                 None => StatedScope::Paused,
-                Some(Scope::Only(boards)) => StatedScope::Boards(boards.clone().into()),
+                Some(Scope::Only(boards)) if has_sets => StatedScope::Boards(boards.clone().into()),
+                Some(Scope::Only(boards)) => {
+                    StatedScope::Encoded(boards.encode(&BoardSet::default(), channel.encoding))
+                }
                 Some(Scope::Except(_)) => StatedScope::All,
             },
             restart_count: statement.restart_count,

@@ -20,7 +20,8 @@ use crate::{BoardSet, DecodeError, Scope};
 const EXPRESS_BUDGETS: Budgets = [4 << 10, 2 << 10, 1 << 10];
 const EARLY_UPLOAD_BUDGETS: Budgets = [2 << 10, 0, 0];
 
-/// The bytes of a tier's batch, before compression.
+/// The bytes of a session's batches, before compression, double from the first to the second. So a short window brings one.
+const FIRST_BATCH_LENGTH: usize = 512;
 const BATCH_LENGTH: usize = 4 << 10;
 
 /// The tiers wait while this many bytes are unconfirmed, and the express at twice as many.
@@ -29,7 +30,7 @@ const WINDOW_LENGTH: usize = 12 << 10;
 /// A tier plans this many records at a time.
 const MAX_PLAN_LENGTH: usize = 4_096;
 
-/// Multiplies those four on a link that is not scarce.
+/// Multiplies the budgets, `BATCH_LENGTH`, the window and the plan on a link that is not scarce.
 const LOCAL_FACTOR: usize = 16;
 
 /// A live session renews the budget of [`Use::Unknown`] this often, and sends a checkpoint that follows no records.
@@ -99,6 +100,7 @@ pub(super) struct Sender {
     renewal_ms: u64,
     exchanged: Exchanged,
     unconfirmed: VecDeque<SentBatch>,
+    batch_count: u32,
     last_checkpoint: Checkpoint,
     is_checkpoint_due: bool,
 }
@@ -142,14 +144,20 @@ impl Sender {
         channel: &mut Channel,
     ) -> Result<(), DecodeError> {
         self.start(inputs, peer, channel);
-        let (cursor, mut reference) = (&mut self.tiers[tier as usize], BoardSet::default());
+        let cursor = &mut self.tiers[tier as usize];
         cursor.scope = match scope {
             StatedScope::Paused => PeerScope::Paused,
             StatedScope::All => PeerScope::Known(create_full_scope()),
-            StatedScope::Boards(boards) => {
-                reference = boards.set;
-                PeerScope::Known(Scope::Only(reference.clone()))
-            }
+            StatedScope::Boards(boards) => PeerScope::Known(Scope::Only(boards.set)),
+            StatedScope::Encoded(bytes) => PeerScope::Known(Scope::Only(BoardSet::decode(
+                &bytes,
+                &BoardSet::default(),
+                channel.encoding,
+            )?)),
+        };
+        let reference = match &cursor.scope {
+            PeerScope::Known(Scope::Only(boards)) => boards.clone(),
+            _ => BoardSet::default(),
         };
         let decode_earlier = |(position, bytes): (u32, Vec<u8>)| {
             BoardSet::decode(&bytes, &reference, channel.encoding)
@@ -163,7 +171,7 @@ impl Sender {
         Ok(())
     }
 
-    /// Sends at most one batch, and returns whether it has.
+    /// Sends the express, or one batch of a tier. Returns whether it has.
     pub fn poll_records(
         &mut self,
         serve: &Serve,
@@ -174,14 +182,14 @@ impl Sender {
         if peer.hello.is_none() {
             let is_upload = inputs.config.is_peer_archive && !inputs.state.role().is_archive();
             if is_upload && !std::mem::replace(&mut self.has_sent_early_upload, true) {
-                let (batch, _) =
+                let (records, _) =
                     self.collect_express(0, &BoardSet::default(), EARLY_UPLOAD_BUDGETS, inputs, peer);
-                self.send_batch(batch, inputs, channel);
+                self.send_express(&records, inputs, channel);
             }
             return false;
         }
         self.start(inputs, peer, channel);
-        let factor = if is_scarce(inputs, channel) { 1 } else { LOCAL_FACTOR };
+        let factor = get_size_factor(inputs, channel);
         if inputs.now.monotonic_ms >= self.renewal_ms {
             self.renewal_ms = inputs.now.monotonic_ms + RENEWAL_INTERVAL_MS;
             (self.budgets, self.is_checkpoint_due) = (EXPRESS_BUDGETS.map(|length| factor * length), true);
@@ -263,9 +271,9 @@ impl Sender {
             let position = std::mem::replace(&mut self.express_position, end);
             let mut budgets = EXPRESS_BUDGETS.map(|length| factor * length);
             budgets[Use::Unknown as usize] = self.budgets[Use::Unknown as usize];
-            let (batch, budgets) = self.collect_express(position, &requested_boards, budgets, inputs, peer);
+            let (records, budgets) = self.collect_express(position, &requested_boards, budgets, inputs, peer);
             self.budgets[Use::Unknown as usize] = budgets[Use::Unknown as usize];
-            if self.send_batch(batch, inputs, channel) {
+            if self.send_express(&records, inputs, channel) {
                 return true;
             }
         }
@@ -274,22 +282,49 @@ impl Sender {
         let Some(position) = self.backlog_position.filter(|_| self.searched_scopes != scopes) else {
             return false;
         };
-        let batch;
-        (batch, self.budgets) = self.collect_express(position, &requested_boards, self.budgets, inputs, peer);
+        let records;
+        (records, self.budgets) =
+            self.collect_express(position, &requested_boards, self.budgets, inputs, peer);
         self.searched_scopes = scopes;
-        self.send_batch(batch, inputs, channel)
+        self.send_express(&records, inputs, channel)
+    }
+
+    /// Returns whether there are any `records`.
+    fn send_express(
+        &mut self,
+        records: &[(&Thread, Record)],
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> bool {
+        let mut remaining = records.iter();
+        while remaining.len() > 0 {
+            let (is_named, length) =
+                (|device| self.exchanged.is_named(device), self.get_batch_length(inputs, channel));
+            let mut builder = BatchBuilder::new(inputs.state.alerts(), &is_named);
+            while builder.estimate_length() < length
+                && let Some(&(thread, record)) = remaining.next()
+            {
+                builder.push_record(thread, record);
+            }
+            self.send_batch(builder.finish(), inputs, channel);
+            // After a cut, the next session leaves the rest to the tiers, which resume.
+            if self.has_started {
+                self.send_checkpoint(true, inputs, channel);
+            }
+        }
+        !records.is_empty()
     }
 
     /// The youngest alerts after `position` and then the latest acknowledgements, as far as `budgets` last. Also returns
     /// what remains of those. `requested_boards` are those that the peer's requests have named.
-    fn collect_express(
+    fn collect_express<'a>(
         &self,
         position: u32,
         requested_boards: &BoardSet,
         mut budgets: Budgets,
-        inputs: &Inputs<'_>,
+        inputs: &Inputs<'a>,
         peer: &Peer,
-    ) -> (AlertBatch, Budgets) {
+    ) -> (Vec<(&'a Thread, Record)>, Budgets) {
         let (log, is_named) = (inputs.state.alerts(), |device| self.exchanged.is_named(device));
         let [own_scope, carried_scope] = self.tiers.each_ref().map(|cursor| match &cursor.scope {
             PeerScope::Known(scope) => scope.clone(),
@@ -318,19 +353,20 @@ impl Sender {
             acks.push(records.map(move |record| (thread, *record, find_use(*record))));
         }
         alerts.sort_by_key(|(thread, ..)| std::cmp::Reverse(thread.get_recency()));
-        let mut builder = BatchBuilder::new(log, &is_named);
+        let (mut builder, mut records) = (BatchBuilder::new(log, &is_named), Vec::new());
         for (thread, record, usage) in alerts.into_iter().chain(acks.into_iter().flatten()) {
             if let Some(budget) =
                 usage.map(|usage| &mut budgets[usage as usize]).filter(|budget| **budget > 0)
                 && !self.exchanged.contains(thread, record)
             {
                 *budget = budget.saturating_sub(builder.push_record(thread, record));
+                records.push((thread, record));
             }
         }
-        (builder.finish(), budgets)
+        (records, budgets)
     }
 
-    /// Moves the tier past the records that the peer needs not, and sends the next batch if it `may_send`.
+    /// Moves the tier past the records that the peer does not need, and sends the next batch if it `may_send`.
     fn poll_tier(
         &mut self,
         tier: Tier,
@@ -341,10 +377,11 @@ impl Sender {
     ) -> bool {
         let (log, has_room) =
             (inputs.state.alerts(), self.count_unconfirmed_bytes() < factor * WINDOW_LENGTH);
+        let batch_length = self.get_batch_length(inputs, channel);
         let (cursor, exchanged) = (&mut self.tiers[tier as usize], &self.exchanged);
         let is_named = |device| exchanged.is_named(device);
         let mut builder = BatchBuilder::new(log, &is_named);
-        while cursor.position < log.get_end().position && builder.estimate_length() < factor * BATCH_LENGTH {
+        while cursor.position < log.get_end().position && builder.estimate_length() < batch_length {
             if cursor.plan.is_empty() {
                 let scope = match &cursor.scope {
                     PeerScope::Requested | PeerScope::Paused => break,
@@ -386,6 +423,7 @@ impl Sender {
             return false;
         }
         self.exchanged.insert_batch(&batch, inputs);
+        self.batch_count = self.batch_count.saturating_add(1);
         let (bytes, is_upload) =
             (batch.encode(), inputs.config.is_peer_archive && !inputs.state.role().is_archive());
         self.unconfirmed.push_back(SentBatch {
@@ -421,6 +459,10 @@ impl Sender {
             self.last_checkpoint = checkpoint;
             send_message(AlertMessage::Checkpoint(checkpoint), channel);
         }
+    }
+
+    fn get_batch_length(&self, inputs: &Inputs<'_>, channel: &Channel) -> usize {
+        (FIRST_BATCH_LENGTH << self.batch_count.min(16)).min(get_size_factor(inputs, channel) * BATCH_LENGTH)
     }
 
     fn count_unconfirmed_bytes(&self) -> usize {
@@ -464,4 +506,8 @@ impl TierCursor {
         plan.sort_unstable();
         self.plan = plan.into();
     }
+}
+
+fn get_size_factor(inputs: &Inputs<'_>, channel: &Channel) -> usize {
+    if is_scarce(inputs, channel) { 1 } else { LOCAL_FACTOR }
 }

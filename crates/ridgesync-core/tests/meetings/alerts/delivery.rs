@@ -158,6 +158,16 @@ fn a_backlog_of_alerts_resumes_after_each_cut() {
 }
 
 #[test]
+fn a_backlog_of_alerts_passes_short_windows_on_a_local_link_the_latest_first() {
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    let latest = fleet.send_many_alerts(SENDER, "A", 100)[99];
+    fleet.meet_briefly(CREW, SENDER, 2_000);
+    assert!(fleet.find_alert(CREW, latest).is_some());
+    (0..20).for_each(|_| _ = fleet.meet_briefly(CREW, SENDER, 2_000));
+    assert_eq!(fleet.list_alerts(CREW).len(), 100);
+}
+
+#[test]
 fn a_restored_disk_reuses_no_id_and_a_retry_on_it_sends_no_second_alert() {
     let mut fleet = Fleet::new(&["*", "A", "A"]);
     let backup = fleet.replicas[SENDER].store().clone();

@@ -107,6 +107,18 @@ fn an_alert_reaches_a_new_tablet_although_other_crews_have_later_ones() {
 }
 
 #[test]
+fn an_alert_reaches_a_tablet_whose_session_waits_for_another_download() {
+    let mut network = Network { relay: false, ..Network::for_alerts(&["*", "A", "A", "*"]) };
+    add_backlog(&mut network.fleet, Backlog::Entries, [ARCHIVE, CREW]);
+    network.dial_by_satellite([CREW, ARCHIVE]);
+    network.run_for(2_000);
+    let id = network.fleet.send_alert(3, "A", "Evacuate");
+    network.dial_by_satellite([CREW, 3]);
+    network.run_for(MAX_FIRST_DELAY_MS);
+    assert!(network.fleet.find_alert(CREW, id).is_some());
+}
+
+#[test]
 fn the_window_of_a_first_catch_up_never_idles_its_link() {
     for (bytes_per_tick, round_trip_ms) in [(400, 700), (400, 1_400), (100, 700), (2_000, 700)] {
         let mut network = Network { relay: false, ..Network::for_alerts(&["*", "A", "A"]) };
