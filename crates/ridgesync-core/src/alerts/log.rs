@@ -82,8 +82,6 @@ pub(crate) enum AlertChange {
     Merged(AlertBatch),
     /// Like `Merged`, and counts against the rate limit.
     Sent(AlertBatch),
-    /// The records of these threads are no longer known to be on this archive.
-    Unarchived(DeviceId, Vec<AlertId>),
     /// Each thread, and whether it gets a tombstone.
     Removed(Vec<(AlertId, bool)>),
 }
@@ -237,14 +235,6 @@ impl AlertLog {
             AlertChange::Sent(batch) => {
                 self.burst_restored_s = self.burst_restored_s.max(clock_s) + SEND_INTERVAL_S;
                 self.merge_batch(batch, run);
-            }
-            AlertChange::Unarchived(archive, ids) => {
-                for id in ids {
-                    let Some(mut thread) = self.remove_thread(id) else { continue };
-                    let marks = thread.records.iter_mut().map(|record| &mut record.archive);
-                    marks.for_each(|mark| _ = mark.take_if(|mark| *mark == archive));
-                    self.insert_thread(thread, 0, run);
-                }
             }
             AlertChange::Removed(ids) => self.remove_threads(ids),
         }

@@ -20,7 +20,7 @@ pub(crate) use self::eviction::Capacity;
 pub use self::id::AlertId;
 pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Record, Thread};
 pub use self::recovery::MirroredAlerts;
-use crate::{BoardSet, DeviceId};
+use crate::BoardSet;
 
 /// The longest text of an alert, in bytes.
 pub const MAX_ALERT_TEXT_LENGTH: usize = 1_024;
@@ -56,16 +56,9 @@ impl Content {
     }
 }
 
-/// What a session has learned about alerts.
+/// Alerts and acknowledgements from a peer.
 #[derive(Clone, Debug)]
-pub struct AlertDelivery(pub(crate) AlertNews);
-
-#[derive(Clone, Debug)]
-pub(crate) enum AlertNews {
-    Records(AlertBatch),
-    /// This archive has lost a part of its log.
-    ArchiveReset(DeviceId),
-}
+pub struct AlertDelivery(pub(crate) AlertBatch);
 
 /// Why a replica refuses to send or to acknowledge an alert.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

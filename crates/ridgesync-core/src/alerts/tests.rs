@@ -2,7 +2,7 @@ use proptest::prelude::*;
 
 use super::batch::ThreadPart;
 use super::*;
-use crate::{BoardId, Scope};
+use crate::{BoardId, DeviceId, Scope};
 
 const OWN_DEVICE: DeviceId = DeviceId(0);
 

@@ -2,23 +2,19 @@
 
 use super::{Replica, RequestOutcome};
 use crate::alerts::{
-    AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, AlertNews, Capacity, Content,
-    MAX_UNARCHIVED_COUNT, Thread,
+    AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, Capacity, Content, MAX_UNARCHIVED_COUNT,
+    Thread,
 };
 use crate::entry::RequestHash;
 use crate::error::check_limit;
 use crate::store::{Store, StoreError};
 use crate::types::serialization::compute_hash;
 use crate::{
-    AlertError, AlertId, BoardId, BoardSet, DeviceId, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH,
-    ReplicaError, Time,
+    AlertError, AlertId, BoardId, BoardSet, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH, ReplicaError, Time,
 };
 
 /// Maintenance stores the log's clock this often, so a restart loses at most this much of each age.
 const CLOCK_INTERVAL_S: u64 = 600;
-
-/// An archive that has lost records gets those on the own boards again, and this many of the latest other threads.
-const RESENT_THREAD_COUNT: usize = 64;
 
 impl<S: Store> Replica<S> {
     /// Stages an alert for the holders of `boards`, which must be active or joining. `device_name` is this device's name.
@@ -108,13 +104,10 @@ impl<S: Store> Replica<S> {
 
     pub(super) fn ingest_alerts(
         &mut self,
-        AlertDelivery(news): AlertDelivery,
+        AlertDelivery(batch): AlertDelivery,
         now: Time,
     ) -> Result<(), StoreError> {
-        match news {
-            AlertNews::Records(batch) => self.merge_alerts(batch, AlertChange::Merged, now),
-            AlertNews::ArchiveReset(archive) => self.unarchive_alerts(archive, now),
-        }
+        self.merge_alerts(batch, AlertChange::Merged, now)
     }
 
     /// Removes the threads whose lifetime has ended.
@@ -160,24 +153,6 @@ impl<S: Store> Replica<S> {
         }
         let excess = log.list_excess(capacity, device, &self.state.get_own_alert_scope());
         self.change_alerts(AlertChange::Removed(excess), clock_s)
-    }
-
-    fn unarchive_alerts(&mut self, archive: DeviceId, now: Time) -> Result<(), StoreError> {
-        let (state, scope) = (&self.state, self.state.get_own_alert_scope());
-        let mut ids = Vec::new();
-        for (index, thread) in state.alerts().list_threads(0).rev().enumerate() {
-            if (index < RESENT_THREAD_COUNT || state.is_alert_listed(thread, &scope))
-                && thread.list_records(0).iter().any(|record| record.archive == Some(archive))
-            {
-                ids.push(thread.id());
-            }
-        }
-        if ids.is_empty() {
-            return Ok(());
-        }
-        ids.reverse();
-        let clock_s = self.state.read_alert_clock(now);
-        self.change_alerts(AlertChange::Unarchived(archive, ids), clock_s)
     }
 
     fn change_alerts(&mut self, change: AlertChange, clock_s: u64) -> Result<(), StoreError> {

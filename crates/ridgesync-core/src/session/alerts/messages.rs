@@ -8,7 +8,7 @@ use crate::session::wire::SetRef;
 /// A part of the sender's log that the receiver follows with a position and a scope of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Tier {
-    /// The threads on the receiver's boards and those that it has sent. An archive needs all records that it may lack.
+    /// The threads on the receiver's boards and those that it has sent. For an archive: the sender's such threads, and the unarchived records.
     Own,
     /// The unarchived records, and the recent threads on the boards that it relays.
     Carried,

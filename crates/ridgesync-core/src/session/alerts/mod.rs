@@ -17,7 +17,7 @@ use super::config::SessionError;
 use super::fetch::CrewRole;
 use super::serve::Serve;
 use super::wire::Message;
-use crate::alerts::{AlertBatch, AlertDelivery, AlertNews};
+use crate::alerts::{AlertBatch, AlertDelivery};
 use crate::{DecodeError, Delivery};
 
 /// Until a link is measured, a longer round trip makes it count as scarce.
@@ -49,19 +49,14 @@ impl AlertExchange {
                 let batch = AlertBatch::decode(&bytes)?;
                 self.sender.record_received(&batch, inputs);
                 self.receiver.count_batch();
-                deliver_news(AlertNews::Records(batch), channel);
+                deliver_batch(batch, channel);
             }
             AlertMessage::Checkpoint(checkpoint) => self.receiver.receive_checkpoint(checkpoint),
             AlertMessage::Stored(batch_count) => {
                 self.sender.receive_confirmation(batch_count, inputs, channel)?
             }
             AlertMessage::ScopeRequest(tier) => self.receiver.receive_scope_request(tier),
-            AlertMessage::Reset => {
-                self.receiver.forget_positions();
-                if inputs.config.is_peer_archive && !inputs.state.role().is_archive() {
-                    deliver_news(AlertNews::ArchiveReset(inputs.config.peer), channel);
-                }
-            }
+            AlertMessage::Reset => self.receiver.forget_positions(),
         }
         Ok(())
     }
@@ -119,6 +114,6 @@ fn send_message(message: AlertMessage, channel: &mut Channel) {
     channel.send(Message::Alerts(message));
 }
 
-fn deliver_news(news: AlertNews, channel: &mut Channel) {
-    channel.deliveries.push(Delivery::Alerts(AlertDelivery(news)));
+fn deliver_batch(batch: AlertBatch, channel: &mut Channel) {
+    channel.deliveries.push(Delivery::Alerts(AlertDelivery(batch)));
 }

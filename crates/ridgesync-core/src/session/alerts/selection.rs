@@ -24,7 +24,7 @@ impl Selection {
     }
 }
 
-/// The records of `thread` that belong to `tier`, if the peer's scope of it is `scope`.
+/// The records of `thread` that belong to `tier`, if the peer's scope of it is `scope`. An archive's own scope is that of the sender.
 pub(super) fn select_records(
     tier: Tier,
     scope: &Scope,
@@ -35,7 +35,11 @@ pub(super) fn select_records(
     let is_courier = peer.hello.as_ref().is_some_and(|hello| hello.is_courier);
     match tier {
         Tier::Own if inputs.config.is_peer_archive && inputs.state.role().is_archive() => Selection::All,
-        Tier::Own if inputs.config.is_peer_archive => Selection::Unarchived,
+        // The archive that a record names can be another one, or have lost it. Its position in `Hello` tells what it has had.
+        Tier::Own if inputs.config.is_peer_archive => {
+            let is_listed = thread.id().sender() == inputs.state.device() || thread.is_in_scope(scope);
+            if is_listed && peer.hello.is_some() { Selection::All } else { Selection::Unarchived }
+        }
         Tier::Own if thread.id().sender() == inputs.config.peer || thread.is_in_scope(scope) => {
             Selection::All
         }
@@ -83,8 +87,7 @@ impl Exchanged {
         self.named_devices.contains(&device)
     }
 
-    /// Returns whether there were any.
-    pub fn forget_records(&mut self) -> bool {
-        !std::mem::take(&mut self.records).is_empty()
+    pub fn forget_records(&mut self) {
+        self.records = HashMap::default();
     }
 }

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 
 use super::messages::{AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier};
 use super::selection::{Exchanged, Selection, create_full_scope, is_recent, select_records};
-use super::{deliver_news, is_scarce, send_message};
-use crate::alerts::{AlertBatch, AlertId, AlertNews, BatchBuilder, LogPosition, Record, Thread};
+use super::{deliver_batch, is_scarce, send_message};
+use crate::alerts::{AlertBatch, AlertId, BatchBuilder, LogPosition, Record, Thread};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::serve::Serve;
@@ -42,7 +42,7 @@ enum Use {
     /// The peer, or a crew mate for which it downloads, has one of its boards.
     Own,
     Carried,
-    /// The peer relays, and may meet a device that it has not heard of. In a small fleet that covers every record.
+    /// The peer may meet a device that it has not heard of, or is an archive that may have lost the record. In a small fleet that covers every record.
     Unknown,
 }
 
@@ -131,7 +131,8 @@ impl Sender {
         for upload in self.unconfirmed.drain(..batch_count as usize).filter_map(|batch| batch.upload) {
             let upload = upload.mark_archived(inputs.config.peer);
             self.exchanged.insert_batch(&upload, inputs);
-            deliver_news(AlertNews::Records(upload), channel);
+            self.is_checkpoint_due = true;
+            deliver_batch(upload, channel);
         }
         Ok(())
     }
@@ -203,7 +204,10 @@ impl Sender {
         let (end, tiers) = (inputs.state.alerts().get_end().position, self.tiers.iter());
         let mut open_tiers = tiers.filter(|cursor| cursor.scope != PeerScope::Paused);
         self.has_reached_targets |= open_tiers.clone().all(|cursor| cursor.position >= cursor.target);
-        if open_tiers.all(|cursor| cursor.position == end) && self.express_position == end {
+        if open_tiers.all(|cursor| cursor.position == end)
+            && self.express_position == end
+            && channel.deliveries.is_empty()
+        {
             self.exchanged.forget_records();
             self.backlog_position = None;
         }
@@ -231,9 +235,9 @@ impl Sender {
             carried.scope = if hello.relay { PeerScope::Unknown } else { PeerScope::Paused };
             return;
         }
-        own.scope = PeerScope::Known(create_full_scope());
+        own.scope = PeerScope::Known(inputs.state.get_own_alert_scope());
         let is_paused = inputs.state.role().is_archive() || is_scarce(inputs, channel);
-        carried.scope = if is_paused { PeerScope::Paused } else { own.scope.clone() };
+        carried.scope = if is_paused { PeerScope::Paused } else { PeerScope::Known(create_full_scope()) };
         // The confirmations of the last upload may have been cut off.
         let mut builder = BatchBuilder::new(log, &|_| true);
         for thread in log.list_threads(0).take_while(|_| !inputs.state.role().is_archive()) {
@@ -248,7 +252,7 @@ impl Sender {
             Some(builder.finish().mark_archived(inputs.config.peer)).filter(|batch| !batch.is_empty())
         {
             self.exchanged.insert_batch(&batch, inputs);
-            deliver_news(AlertNews::Records(batch), channel);
+            deliver_batch(batch, channel);
         }
     }
 
@@ -336,14 +340,15 @@ impl Sender {
         for thread in log.list_threads(position).rev() {
             let own = select_records(Tier::Own, &own_scope, thread, inputs, peer);
             let carried = select_records(Tier::Carried, &carried_scope, thread, inputs, peer);
-            let is_recent = is_recent(thread, inputs) && (is_carrying || inputs.config.is_peer_archive);
+            let is_spare = is_recent(thread, inputs)
+                && (is_carrying || inputs.config.is_peer_archive && inputs.is_relaying());
             let find_use = move |record: Record| {
                 if own.contains(record) {
                     Some(Use::Own)
                 } else if is_carrying && carried.contains(record) {
                     Some(Use::Carried)
                 } else {
-                    (is_recent && record.archive != Some(inputs.config.peer)).then_some(Use::Unknown)
+                    is_spare.then_some(Use::Unknown)
                 }
             };
             let alert = thread.find_record(None).filter(|record| record.position > position);

@@ -4,7 +4,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::alerts::{AlertBatch, AlertDelivery, AlertNews, Content};
+use crate::alerts::{AlertBatch, AlertDelivery, Content};
 use crate::local::{apply_deliveries, exchange_bytes};
 use crate::{
     AlertId, BoardId, BoardSet, Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig,
@@ -68,8 +68,7 @@ impl Fleet {
                 .extend(holders.iter().map(|&device| AlertBatch::from_ack(id, device, &format_name(device))));
         }
         batches.shuffle(random);
-        let deliveries =
-            batches.into_iter().map(|batch| Delivery::Alerts(AlertDelivery(AlertNews::Records(batch))));
+        let deliveries = batches.into_iter().map(|batch| Delivery::Alerts(AlertDelivery(batch)));
         apply_deliveries(&mut self.archive, deliveries.collect(), NOW).unwrap();
     }
 

@@ -203,6 +203,22 @@ fn an_archive_that_has_lost_its_disk_gets_alerts_and_acknowledgements_back() {
 }
 
 #[test]
+fn an_archive_gets_the_alerts_that_a_holder_takes_for_archived() {
+    for is_restored in [false, true] {
+        let mut network = Network { relay: false, ..Network::for_alerts(&["*", "A", "A", "Z", "*"]) };
+        let (fleet, courier) = (&mut network.fleet, 3);
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        let id = fleet.send_many_alerts(SENDER, "A", 40)[0];
+        [SENDER, ARCHIVE, CREW].into_iter().for_each(|device| _ = fleet.run_meeting(courier, device, true));
+        assert!(fleet.find_alert(CREW, id).unwrap().is_archived);
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        let archive = if is_restored { ARCHIVE } else { 4 };
+        network.meet_by_satellite([CREW, archive]);
+        assert_eq!(network.fleet.list_alerts(archive).len(), 40, "is_restored {is_restored}");
+    }
+}
+
+#[test]
 fn wrong_clocks_neither_drop_nor_reorder_alerts() {
     let mut fleet = Fleet::new(&["*", "A", "A"]);
     let true_s = fleet.now.wall_s;

@@ -37,10 +37,7 @@ fn run_execution(seed: u64) {
             6 if !is_archive => fleet.change_replica_set(device, "", &board),
             7 => match random.random_range(0..4) {
                 0 => backups[device] = fleet.replicas[device].store().clone(),
-                // An archive's restore is the subject of a directed test.
-                1 if !is_archive => {
-                    fleet.replicas[device] = fleet.open_replica(device, false, backups[device].clone())
-                }
+                1 => fleet.replicas[device] = fleet.open_replica(device, is_archive, backups[device].clone()),
                 2 => fleet.run_clocks(2 * 86_400),
                 _ => fleet.restart(device),
             },
@@ -75,8 +72,8 @@ fn check_delivery(fleet: &Fleet, alerts: &[AlertInfo], receiver: usize, case: &s
     for alert in alerts {
         let is_holder =
             alert.boards.iter().any(|board| view.get_board_info(*board).state != BoardStatus::Absent);
-        // An archive gets what another one has from that archive.
-        let is_due = if view.is_archive() { !alert.is_archived } else { is_holder };
+        // A tablet does not upload an archived alert again because it has joined its board.
+        let is_due = if view.is_archive() { alert.is_own || !alert.is_archived } else { is_holder };
         if is_due || alert.device_name == format!("d{receiver}") && !view.is_archive() {
             let copy = listed.iter().find(|copy| copy.id == alert.id);
             let copy = copy.unwrap_or_else(|| panic!("{case}: device {receiver} lacks {alert:?}"));
