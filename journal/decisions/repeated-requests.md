@@ -31,11 +31,49 @@ requests that a crew mate's edits had followed changed the boards in 12 of 25 hi
   still on a tablet, so that copy would be undone twice. Any holder now adds a correction to the notice. A correction also proves which copy was the retry, so its effect stays.
   A write-back that stayed would beat an unsent edit for good, since nothing corrects it any more.
 - **A notice of a large transaction lists births in place of ids.** Notices precede all entries, so 10,000 ids could block a short window for good. Filtering too much only causes a repair.
-- **Edits of an item that a void copy has created are not redirected** to the first commit's item. That birth can also belong to another create, and a trimmed entry does not say which one its author saw.
-  The item stays, with its initial values. Without those, the first version left a moved task with no fields at all.
+
+## The item of a void create
+
+A create takes the next birth that its author knows to be free, so two copies can create two items. At first the void item stayed if anyone had edited or moved it, which doubled the task.
+
+| option | result |
+|---|---|
+| Redirect every later operation on the void birth | Rejected on paper. A real create can have that birth too: a concurrent or later one, or an earlier one if the backup predates it. Its item would lose its edits. |
+| Derive the birth from the request hash | Rejected on paper. Concurrent creates of one id would no longer merge. |
+| Record the create's stamp in each operation | Rejected on paper. Every operation pays bytes, and the entries of 0.5.0 have none. |
+| Copy the edits by a repair | Rejected on paper. Additions are not idempotent, and a later notice can change which copy counts. |
+| **A notice for each entry whose causal past shows the void item** | Chosen. It costs nothing without such a retry. |
+
+Each redirection has a dot of its own among the excluded ones, so the marks, snapshot checks and digests of void copies cover it. An archive decides all. A tablet decides if the slice
+counts show that its log has every operation of that slot, so the author never shows two tasks. A delete is not redirected if its author may have seen both items: that user has probably removed the duplicate.
+
+## A tablet with a gap
+
+Tablets join from snapshots, so a gap is the usual state. Such a tablet waited for an archive's snapshots, and withheld its own meanwhile. That was the stall of seed 143 of `--relays-only --retries 5`:
+its boards had about 120 kB each, its couriers room for 90 kB, and the only current tablet showed void copies. I had first suspected the relays.
+
+| option | result |
+|---|---|
+| Invert the void operations in place | Rejected on paper. It is exact only for additions. An overwritten value or location key is not in the slot. |
+| Store the earlier slots with each request | Rejected on paper. It adds a write to every commit, and a replay on one slot needs a cut. |
+| **Keep the boards from before the first request** | Chosen. It is a clone in memory, and a difference at each save point. A replay of the journal takes it again. |
+
+Seed 143 passes with it, also with a budget of 140 kB, which had left 2,988 deliveries open. Fleets without an archive now repeat requests in the simulator. Its memory and its time per save point were not measured.
+
+## A wrong clock and a restart
+
+The proof that an own copy is the retry lasted for one run. Storing it alone would be wrong with right clocks: a backup that has the first commit can be restored after another backup has committed the retry.
+So it is stored under a *lineage*, which a restart keeps and a restore does not. The node reads that from the inode number and the change time of a file. Moving whole directories back and forth, or a file system
+that returns to a later snapshot after an earlier one, keeps the lineage. The later copy then counts in that history.
+
+## Requests of 0.3.0
+
+Their entries have no hash, but their device's table has the id. An upgrade commits that table as tags, 9 bytes for each request. A notice would have stayed on all 4,000 devices.
 
 ## Wrong guesses
 
+- The repair that undoes a delete went only to the edited board. An archive found the board with the delete when it examined all slots, so it repaired again after a restart, in 1 of 5,700 histories.
+  One more such failure in 8,000 was the test's: its clock stood still, so an interrupted download deferred the repairs.
 - A minimum version of a location seemed to derive from the later key. It derives from the copy's own, so one that a void move had caused kept its task
   pending for good, in 2 of 300 histories. The reduced model had no minimum versions. Each one that a void stamp can have caused is now removed.
 - Filtering every operation on a void copy's item seemed harmless. It removed the stated counts of the item's whole past. Only entries with a greater stamp are filtered now.
@@ -54,12 +92,17 @@ requests that a crew mate's edits had followed changed the boards in 12 of 25 hi
 Those runs had no gateway, uplink or expiry yet. With them, 1,500 seeds of each test passed. Of 16 broken variants of the rule, those tests caught 10, and directed tests were added for
 four more. None catches a void address or a stated count that stays.
 
-The simulator's `--retries 5` passes 150 seeds each of the plain campaign and of `--seasons`. With `--relays-only`, seed 143 of 150 leaves three stale tablets without a rebase. Two of them
-exclude the right copies, and both couriers are still joining a board, so it may be a stall of relays. Its cause was not found.
+With redirections and base snapshots, seeds 300 to 4,299 of each test passed but for that one. The simulator's `--retries 5` passed seeds 2,000 to 2,399 of the plain campaign, `--relays-only` and `--seasons`.
+
+## What no rule can fix
+
+1. **A request of 0.3.0 whose device was restored before its upgrade reached a peer.** Take two histories. In one, the device commits some operations with the id `r`, is restored, and commits them with `r` again. In the other, the first commit
+   has the id `s`. The restore removes the only record of that id, so every device has the same bytes in both. The first must count once, and the second twice.
+2. **A retry from a slow clock, and a second restore.** A device commits copy A at 10:00, is restored, and commits B at 9:00 by its clock. A backup of that is restored. In the other history it commits B at 9:00, is backed up,
+   is restored to the earlier backup, commits A at 10:00, and is restored to the later one. The entries and the last directory are equal, and the first commits differ.
+3. **A retry that a tablet has only inside a snapshot.** The snapshot lacks the values and keys that the retry overwrote, so two histories that differ in those give the tablet the same bytes. It needs a device that has had them.
+   A new archive is one, since it refills its log from the authors. This argument does not cover a retry that only adds on the tablet's boards. A notice with the amounts could undo that, and was not built.
 
 ## Left
 
-- With a wrong clock and no proof, the later copy can count. Both orders leave equal entries.
-- A tablet without the history of the affected boards shows a duplicate until a peer has snapshots without it. Release 0.5.0 corrected a draw sooner.
-  If every archive is gone for good, that never happens. The simulator's fleets without an archive are in that state, since their tablets start from snapshots, so they repeat no request.
-- If the retry reaches an archive before the first commit, each tablet that has only the retry in its cut gets its next catch-up without a state transfer.
+If the retry reaches an archive before the first commit, each tablet that has only the retry in its cut gets its next catch-up without a state transfer.
