@@ -20,7 +20,7 @@ before the change, at 20 kB/s and 700 ms with 1 MB of bulk data. The last column
 | Bounding the queue | A connection for each class, or QUIC | Not tried. The classes would still share a proxy's or a modem's buffer. |
 | | `TCP_NOTSENT_LOWAT` alone | It was in place, and bounds only the local socket. |
 | | **A window of acknowledged bytes for each class** | Built. The sender asks for acknowledgements, so the receiver needs no copy of its rules. |
-| A lone first catch-up | A window for it too | Not built: windows cost relay data a third of the rate at 2% loss (lossy-links.md). It has none unless another transfer is open. **An alert would wait behind it on a path with a large buffer.** |
+| A lone first catch-up | A window for it too | Not built then: windows cost relay data a third of the rate at 2% loss (lossy-links.md). [Alerts](alerts.md) later gave it a larger window than the other classes have. |
 | News during a long response | A round for each class | Joins and catch-ups depend on each other through heads and gaps. |
 | | **Repeating the round's urgent requests** | Built. Only a response that has begun is overtaken, so the last short request for gaps never is, and the join ends. |
 | A response behind an upload | Never wait | Loses the dictionary, the state transfer and the repairs in the same response. |

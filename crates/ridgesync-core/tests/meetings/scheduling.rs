@@ -135,7 +135,7 @@ fn a_download_ends_once_another_path_has_brought_its_data() {
         fleet.change_replica_set(TABLET, joined, "");
         connect_by_satellite(&mut network, [TABLET, ARCHIVE]);
         network.run_for(6_000);
-        // The link is the only buffer of a first catch-up, which no window limits.
+        // The link still holds a window of the first catch-up, so the count starts after those bytes.
         let start_count = network.links[0].count_written_bytes();
         network.fleet.run_meeting(receiver, writer, true);
         let byte_count = network.complete_meetings()[0].byte_count - start_count;

@@ -1,0 +1,50 @@
+# Alerts outside the causal order
+
+> Alerts are a log of their own, which each device follows by one position per peer and tier. A meeting without news costs under 30 bytes and no round trip.
+
+## Problem
+
+An alert must arrive within 5 s of dialing at 20 kB/s and 700 ms, of which TCP and TLS take 1.4 s. It must pass devices that store none of its boards. And 40,000 tablets'
+alerts and acknowledgements must not reach every satellite link. [How alerts travel](../../docs/internals/alerts.md) has the design, and [results](../../docs/results.md#alerts) the figures.
+
+## Options
+
+Only the options in bold were built. The other verdicts are by reasoning.
+
+| question | option | verdict |
+|---|---|---|
+| The record | A transaction | It would wait for its causal past. |
+| | A notice | Its digest is fleet-wide, so any alert anywhere would make every meeting reconcile. |
+| | **A record in a set** | Merging needs no order. |
+| Finding what a peer lacks | Digests of buckets | A further round trip for each level, whenever anything differs |
+| | A version vector | One counter for each device that has acknowledged anything, in every meeting |
+| | **A position in the peer's log, stated in `Hello`** | The first flight selects the news. The receiver stores it, so an archive keeps nothing per tablet. A first meeting repeats what the receiver has from others. |
+| Who gets what | Every relay gets everything | Grows with the fleet, on every uplink. |
+| | **The own boards, the neighborhood, and 1 KiB of the rest** | A small fleet gets everything. In a large one the cost is constant. |
+| Expiry | The sender's time | A wrong clock would drop an alert. |
+| | **An age that each holder extends by its monotonic clock** | A device that was off understates it, so expired ids are remembered. |
+| A lone first catch-up | A second connection | It shares the modem's buffer. |
+| | **A window of the round trip plus 2.5 s** | See below. |
+| The console | The `alert` stream | A browser allows six connections to a host, shared by its tabs. |
+| | **Its existing refresh** | Built. |
+
+The window was measured with kernel TCP through an emulated link of 20 kB/s and 700 ms: a catch-up of 510 kB, by 10 tablets for each cell, once, on a loaded machine.
+The build without the window was a release build, and the other a development build.
+
+| loss | without: median, longest | with the window |
+|---|--:|--:|
+| None | 30.8 s | 30.8 s |
+| 2% | 30.9 s, 32.9 s | 31.8 s, 33.0 s |
+
+## What failed
+
+- **A window of 3 s, starting at 70 kB,** delayed an alert for 4.0 s. Shrinking it at once to the measured rate idled a 5 kB/s link for 860 ms, so it shrinks gradually.
+- **One long first batch** never passed a link whose meetings were shorter than its transfer. Batches now double from 512 B.
+- **Sessions that wait for a crew's turn** had no sets, and so no scope to send. A scope can now travel without `Base`.
+- **Trusting the mark "archived".** A restored archive got alerts back only from tablets that had met it since its backup, and a second archive got none. Real nodes showed both.
+  A tablet now uploads what it lists from that archive's own position, whatever the mark says. That removed the event that cleared the marks.
+
+## Open
+
+- Crew mates each download their boards' alerts from an archive, about 1.7 kB after 48 hours.
+- A relay's archived alerts for other boards reach a restored archive on an uplink only within the 1 KiB. Their sender or a holder brings the rest.
