@@ -342,7 +342,7 @@ fn run_mixed_history(mut history: History) {
         }
     }
     // An archive defers its repairs until the download of an interrupted meeting has timed out.
-    history.fleet.pass_time(60);
+    history.fleet.now.monotonic_ms += 60_000;
     history.converge();
     history.check_outcome();
     let cut = history.fleet.replicas[HUB].view().visible_cut().clone();
