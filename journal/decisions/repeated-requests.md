@@ -100,8 +100,12 @@ With redirections and base snapshots, seeds 300 to 4,299 of each test passed but
    has the id `s`. The restore removes the only record of that id, so every device has the same bytes in both. The first must count once, and the second twice.
 2. **A retry from a slow clock, and a second restore.** A device commits copy A at 10:00, is restored, and commits B at 9:00 by its clock. A backup of that is restored. In the other history it commits B at 9:00, is backed up,
    is restored to the earlier backup, commits A at 10:00, and is restored to the later one. The entries and the last directory are equal, and the first commits differ.
-3. **A retry that a tablet has only inside a snapshot.** The snapshot lacks the values and keys that the retry overwrote, so two histories that differ in those give the tablet the same bytes. It needs a device that has had them.
-   A new archive is one, since it refills its log from the authors. This argument does not cover a retry that only adds on the tablet's boards. A notice with the amounts could undo that, and was not built.
+
+An independent model tester accepted both, and rejected a third argument, so this stays an open bug:
+
+**A retry that a tablet has only inside a snapshot.** The snapshot lacks the values and keys that the retry overwrote, so two histories that differ in those give the tablet the same bytes. It needs a device that has had them.
+A new archive is one, since it refills its log from the authors. But so is a relay that has the board's whole history in its log, and a retry that only adds needs just its amounts.
+Neither a download of that history nor a notice with the amounts was built.
 
 ## Left
 

@@ -1,5 +1,5 @@
 """Expected: a new archive removes a retry that a tablet has only in the snapshots of a lost one (A5, G7).
-Until then no device that the tablet meets has had that board without the retry.
+It refills its log from the tablets, and serves the board without the retry.
 """
 
 from support.case import IS_CONTROL, check_condition

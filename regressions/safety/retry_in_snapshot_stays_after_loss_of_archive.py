@@ -1,5 +1,5 @@
 """Expected: a tablet that has joined with a retry in its snapshots excludes it, although the archive is gone (A5, G7).
-Open: no remaining device has had that board without the retry, so the tablet shows it until an archive is restored.
+Open: it waits for a holder's snapshots. It neither fetches the history from the relay nor subtracts the draw.
 """
 
 from support.case import IS_CONTROL, check_condition

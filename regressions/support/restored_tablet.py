@@ -61,27 +61,30 @@ class RestoredTablet:
         return [{item_id: item["fields"] for item_id, item in items.items()} for items in shown[0]]
 
 
-def check_slow_retry(interrupt):
-    """Calls `interrupt` for a tablet that has repeated a request with a slow clock. The first commit must count."""
+def check_slow_retry(interrupt, expected_statuses=("done",)):
+    """Calls `interrupt` for a tablet that has repeated a request with a slow clock. One commit must count."""
     scenario = RestoredTablet()
     tablet, board = scenario.tablet, scenario.boards[0]
+    tablet.commit_operations(build_supply(board))
+    complete_meeting(tablet, scenario.archive)
+    request = [build_draw(board, 3), build_set(board, "task", status="done")]
     backup = tablet.create_backup()
     set_persistent_clocks(scenario.fleet, 600)
     scenario.mate.commit_operations(build_set(board, "task", status="assigned"))
     complete_meeting(tablet, scenario.mate)
-    tablet.commit_operations(build_set(board, "task", status="done"), request_id="request")
+    tablet.commit_operations(*request, request_id="request")
     complete_meeting(tablet, scenario.archive)
     tablet.restore_backup(backup)
     tablet.send_request("PUT", "/v1/clock", {"offset_s": -3600})
-    tablet.commit_operations(build_set(board, "task", status="done"), request_id="request")
+    tablet.commit_operations(*request, request_id="request")
     tablet.send_request("PUT", "/v1/clock", {"offset_s": 600})
     interrupt(tablet)
-    status = scenario.read_outcome()[0]["task"]["status"]
-    check_condition(status == "done", f"the devices show the status {status!r}, expected 'done'")
+    status, count = read_status_and_count(scenario)
+    check_condition(status in expected_statuses and count == 37, f"the status is {status!r} and the count {count}")
 
 
-def check_released_retry(is_restored, is_upgraded_first):
-    """Checks that a request of release 0.3.0 counts once, if its tablet is upgraded before or after a restore."""
+def check_released_retry(is_restored, is_upgraded_first, expected=("done", 37)):
+    """Checks the outcome of a repeated request of release 0.3.0, if its tablet is upgraded before or after a restore."""
     use_previous_release()
     scenario = RestoredTablet()
     archive, tablet, mate, board = scenario.archive, scenario.tablet, scenario.mate, scenario.boards[0]
@@ -100,5 +103,11 @@ def check_released_retry(is_restored, is_upgraded_first):
     if is_restored:
         tablet.restore_backup(backup)
     tablet.commit_operations(*request, request_id="request")
-    shown = scenario.read_outcome()[0]["task"]["status"], tablet.read_items(board)["hose"]["counters"]["count"]
-    check_condition(shown == ("done", 37), f"the status and the count are {shown}, expected 'done' and 37")
+    shown = read_status_and_count(scenario)
+    check_condition(shown == expected, f"the status and the count are {shown}, expected {expected}")
+
+
+def read_status_and_count(scenario):
+    """The status of the task and the count of the supply on the first board, once all devices show the same."""
+    status = scenario.read_outcome()[0]["task"]["status"]
+    return status, scenario.tablet.read_items(scenario.boards[0])["hose"]["counters"]["count"]
