@@ -84,7 +84,7 @@ def check_slow_retry(interrupt, expected_statuses=("done",)):
 
 
 def check_released_retry(is_restored, is_upgraded_first, expected=("done", 37)):
-    """Checks the outcome of a repeated request of release 0.3.0, if its tablet is upgraded before or after a restore."""
+    """Checks a repeated request of release 0.3.0, if its tablet is upgraded before or after a restore."""
     use_previous_release()
     scenario = RestoredTablet()
     archive, tablet, mate, board = scenario.archive, scenario.tablet, scenario.mate, scenario.boards[0]
