@@ -12,6 +12,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | entry | decision |
 |---|---|
 | [aged-boards](decisions/aged-boards.md) | Returning tasks, heads and gateways after 120 days of history. |
+| [alerts](decisions/alerts.md) | Alerts are a log of their own, which each device follows by one position per peer and tier. A meeting without news costs under 30 bytes and no round trip. |
 | [ambiguous-input](decisions/ambiguous-input.md) | An import refuses a file with two readings, and the API an integer that it cannot store exactly. |
 | [api-connections](decisions/api-connections.md) | Half-closed clients, JSON memory and exact numbers. |
 | [archive-capacity](decisions/archive-capacity.md) | One transfer for a crew, and the order of work, for 2,000 catch-ups at once. |

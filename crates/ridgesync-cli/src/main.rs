@@ -95,7 +95,7 @@ enum Command {
     /// Generate, run, simulate and check scenarios of a whole fleet
     #[cfg(feature = "fleet")]
     #[command(subcommand)]
-    Fleet(ridgesync_fleet::command::FleetCommand),
+    Fleet(Box<ridgesync_fleet::command::FleetCommand>),
 }
 
 fn main() -> ExitCode {
@@ -148,6 +148,6 @@ fn run_command(command: Command) -> Result<()> {
         Command::Revoke(arguments) => arguments.run(notice::revoke_device),
         Command::WriteOff(arguments) => arguments.run(notice::write_off_transactions),
         #[cfg(feature = "fleet")]
-        Command::Fleet(command) => fleet_tools::run_fleet_command(command),
+        Command::Fleet(command) => fleet_tools::run_fleet_command(*command),
     }
 }
