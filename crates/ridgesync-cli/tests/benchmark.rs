@@ -3,6 +3,13 @@
 use std::path::Path;
 use std::process::{Command, Output};
 
+const SHIFT_CHANGE: &str = "benchmark shift-change --workload uneven --gateways=false --tablets 40 --items-per-board 10 \
+     --hours 72 --restarts-per-day 1.5 --no-relay --archive-cores 0 --prepared-dir prepared";
+/// Less would mean that the link's bytes are not counted.
+const MIN_SHIFT_CHANGE_BYTES: f64 = 20_000.0;
+const MAX_ALONE_BYTES: f64 = 130_000.0;
+const MAX_BURST_BYTES: f64 = 900_000.0;
+
 fn run_fleet_command(directory: &Path, arguments: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ridgesync"));
     command.current_dir(directory).arg("fleet").args(arguments.split(' ')).output().unwrap()
@@ -12,6 +19,73 @@ fn run_fleet_command(directory: &Path, arguments: &str) -> Output {
 fn read_stdout(output: Output) -> String {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
+}
+
+/// The cell of the row `label` and the column `column_name` in the only table of `stdout`.
+#[track_caller]
+fn get_figure(stdout: &str, label: &str, column_name: &str) -> f64 {
+    let rows = stdout.lines().filter(|line| line.starts_with('|'));
+    let rows = Vec::from_iter(rows.map(|line| Vec::from_iter(line.split('|').map(str::trim))));
+    let column = rows[0].iter().position(|name| *name == column_name).unwrap();
+    rows.iter().find(|row| row[1] == label).expect(stdout)[column].parse().unwrap()
+}
+
+#[track_caller]
+fn assert_worst_bytes(stdout: &str, label: &str, limit: f64) {
+    let bytes = get_figure(stdout, label, "worst");
+    assert!((MIN_SHIFT_CHANGE_BYTES..limit).contains(&bytes), "{label}: {bytes} B, limit {limit}\n{stdout}");
+}
+
+/// A tablet alone takes the same bytes in every run, within 0.1%. In a burst they depend on the order of the uploads, so
+/// those limits are about twice the most that was measured (journal/decisions/shift-change-benchmark.md).
+#[test]
+fn a_shift_change_stays_within_its_bytes() {
+    let directory = tempfile::tempdir().unwrap();
+    let run_shift_change = |options: &str| {
+        let arguments = format!("{SHIFT_CHANGE} --link-bytes-per-s 100000 {options}");
+        read_stdout(run_fleet_command(directory.path(), &arguments))
+    };
+    let burst = run_shift_change("--sessions 8 --running-archives 2 --fault kill --no-bound");
+    assert_worst_bytes(&burst, "bytes until settled", MAX_BURST_BYTES);
+    assert_worst_bytes(&burst, "kill: bytes until settled", MAX_BURST_BYTES);
+    let alone = run_shift_change("--sessions 1");
+    assert_worst_bytes(&alone, "bytes until settled", MAX_ALONE_BYTES);
+    let ratio = get_figure(&alone, "bytes until current", "worst")
+        / get_figure(&alone, "bytes until current", "its bound");
+    assert!((0.5..1.25).contains(&ratio), "{alone}");
+}
+
+#[test]
+#[ignore = "needs user namespaces"]
+fn a_crew_catches_up_over_a_lossy_packet_link_that_stalls() {
+    let directory = tempfile::tempdir().unwrap();
+    let link = "--link-bytes-per-s 100000 --round-trip-ms 200 --loss-percent 2 --fault stall=1";
+    let arguments = format!("{SHIFT_CHANGE} --sessions 2 --crew-size 2 --no-bound {link}");
+    let stdout = read_stdout(run_fleet_command(directory.path(), &arguments));
+    assert_worst_bytes(&stdout, "stall=1: bytes until settled", MAX_BURST_BYTES);
+    let [stream_bytes, packet_bytes] =
+        ["bytes until current", "the same in packets"].map(|label| get_figure(&stdout, label, "worst"));
+    assert!(packet_bytes > 1.03 * stream_bytes, "{stdout}");
+}
+
+#[test]
+fn another_executable_prepares_the_directories_that_it_runs_on() {
+    let directory = tempfile::tempdir().unwrap();
+    let script_path = directory.path().join("release.sh");
+    let script =
+        format!("#!/bin/sh\necho \"$1\" >> calls\nexec '{}' \"$@\"\n", env!("CARGO_BIN_EXE_ridgesync"));
+    // Written by a child, since a concurrent fork that inherits the open file makes exec fail.
+    let mut writer = Command::new("sh");
+    writer
+        .args(["-c", r#"printf %s "$0" > "$1" && chmod +x "$1""#, &script])
+        .arg(script_path)
+        .status()
+        .unwrap();
+    let fleet =
+        "--tablets 10 --items-per-board 4 --hours 8 --from-hour 4 --to-hour 8 --restarts 2 --first-contact";
+    let options = "--sessions 2 --reassignment-interval 2 --unshaped --executable ./release.sh";
+    read_stdout(run_fleet_command(directory.path(), &format!("benchmark shift-change {fleet} {options}")));
+    assert_eq!(std::fs::read_to_string(directory.path().join("calls")).unwrap(), "fleet\nnode\nnode\nnode\n");
 }
 
 #[test]
@@ -30,7 +104,7 @@ fn measurements_end_with_the_values_of_the_archive() {
         "five crew mates",
         "archive is killed",
         "from a gateway",
-        "one archive loses power",
+        "pause: bytes more",
         "leave them again",
         "edits of a device",
         "reports delivered",

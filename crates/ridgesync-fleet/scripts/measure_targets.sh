@@ -3,9 +3,10 @@
 set -euo pipefail
 
 usage() {
-  echo "usage: [SEED=1001] [TABLETS=4000] [PREPARED_DIR=DIR] [RIDGESYNC=target/release/ridgesync] $0 GROUP..." >&2
-  echo "GROUP is catch-up, yrs, crew, gateway, failover, archive-load, simulation, fleet-size, or season-DAYS such as season-120" >&2
-  echo "PREPARED_DIR keeps a season's data directories for later runs" >&2
+  echo "usage: [SEED=1001] [TABLETS=4000] [PREPARED_DIR=DIR] [RIDGESYNC=target/release/ridgesync] [EXECUTABLE=FILE] $0 GROUP..." >&2
+  echo "GROUP is shift-change, catch-up, yrs, crew, gateway, failover, archive-load, simulation, fleet-size, or season-DAYS such as season-120" >&2
+  echo "PREPARED_DIR keeps the data directories of shift-change and of a season for later runs" >&2
+  echo "EXECUTABLE is the binary that shift-change measures, such as an earlier release, and RESTARTS_PER_DAY (1.5) its history" >&2
   exit 2
 }
 
@@ -51,6 +52,23 @@ measure_fleet_size() {
   done
 }
 
+# The first argument names the prepared data directories, which belong to one seed and one executable.
+run_shift_change() {
+  run_benchmark shift-change --hours 72 --restarts-per-day "${RESTARTS_PER_DAY:-1.5}" \
+    ${EXECUTABLE:+--executable "$EXECUTABLE"} --prepared-dir "$prepared_directory/$1" "${@:2}"
+}
+
+measure_shift_change() {
+  local uneven=(--workload uneven --gateways=false)
+  run_shift_change burst "${uneven[@]}" --sessions 200 --running-archives 2 --fault kill
+  run_shift_change burst --fault kill
+  run_shift_change fleet --sessions 2000 --crew-size 5 --own-links
+  run_shift_change crews --sessions 500 --crew-size 5 --running-archives 2 --loss-percent 2 --round-trip-ms 700,1400
+  run_shift_change crews --sessions 20 --congestion-control cubic --fault stall=5,stall=20,stall=70,new-address
+  run_shift_change slowest-reference --slowest --sessions 1
+  run_shift_change slowest-uneven "${uneven[@]}" --slowest --sessions 1
+}
+
 simulate_fleet() {
   echo "\$ $ridgesync fleet generate --seed $seed $* | $ridgesync fleet simulate /dev/stdin"
   "$ridgesync" fleet generate --seed "$seed" "$@" | "$ridgesync" fleet simulate /dev/stdin
@@ -59,6 +77,7 @@ simulate_fleet() {
 (($# > 0)) || usage
 for group in "$@"; do
   case $group in
+  shift-change) measure_shift_change ;;
   catch-up)
     for workload in "${workloads[@]}"; do run_benchmark --hours 72 --workload "$workload" --slowest; done ;;
   yrs)

@@ -17,7 +17,7 @@ pub enum FleetCommand {
     /// Leave data directories of an archive and of tablets that have been offline.
     PrepareCatchUp(crate::prepare::PrepareArguments),
     /// Measure the satellite catch-up and other transfers on real processes.
-    Benchmark(crate::benchmark::BenchmarkArguments),
+    Benchmark(Box<crate::benchmark::BenchmarkArguments>),
     /// Play a scenario on the engine in virtual time, and check the promises.
     Simulate(crate::simulate::SimulateArguments),
     /// Simulate many small random scenarios with every kind of fault, and print the seeds that fail.

@@ -1,4 +1,4 @@
-//! Many tablets catch up from one archive at once, each on a satellite link of its own.
+//! Many tablets each hold one meeting with one archive at once. `shift_change` measures them as live peers.
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -8,11 +8,14 @@ use rayon::prelude::*;
 
 use super::table::Table;
 use super::testbed::{
-    Device, MEGABYTE, Meeting, SATELLITE_BYTES_PER_S, Testbed, check_sample_of_tablets, join_thread,
+    Device, MEGABYTE, Meeting, SATELLITE_BYTES_PER_S, Testbed, join_thread, reassign_crews,
 };
-use crate::run::Proxy;
+use crate::prepare::ARCHIVE_NAME;
+use crate::run::{NodeCommand, Proxy, list_allowed_cores};
 
 const ARCHIVE_CORE_COUNT: usize = 8;
+/// One tablet in this many is compared with the archive.
+const CHECK_INTERVAL: usize = 10;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One tablet's meeting, with samples of its link's byte count by second.
@@ -30,8 +33,10 @@ pub(super) fn measure_archive_load(
     let start_fleet = || {
         let tablets =
             tablet_names.par_iter().map(|name| testbed.start_device(name)).collect::<Result<Vec<_>>>()?;
-        reassign_tablets(&tablets, reassignment_interval)?;
-        anyhow::Ok((restrict_cores(testbed.start_archive()?)?, tablets))
+        reassign_crews(&tablets, 1, reassignment_interval)?;
+        let cores = list_allowed_cores()?.into_iter().take(ARCHIVE_CORE_COUNT).collect();
+        let command = NodeCommand { cores: Some(cores), ..testbed.create_command(ARCHIVE_NAME)? };
+        anyhow::Ok((Device::start_prepared(&command)?, tablets))
     };
     let (archive, tablets) = start_fleet()?;
     let idle_usage = archive.process.read_usage();
@@ -45,7 +50,7 @@ pub(super) fn measure_archive_load(
     let interrupted = run_sessions(testbed, &archive, &tablets, total_bytes as u64 / 3)?;
     let command = archive.process.command().clone();
     archive.process.kill();
-    let archive = restrict_cores(Device::start(&command)?)?;
+    let archive = Device::start(&command)?;
     let resumed = run_sessions(testbed, &archive, &tablets, u64::MAX)?;
     let pairs = list_complete_meetings(&resumed)?.into_iter().zip(&interrupted).zip(&meetings);
     // A coalesced catch-up is one step, so each tablet's limit is its own uninterrupted download.
@@ -55,7 +60,7 @@ pub(super) fn measure_archive_load(
             (bytes, bytes / whole.report.bytes_received as f64)
         })
         .unzip();
-    check_sample_of_tablets(&tablets, &archive)?;
+    tablets.iter().step_by(CHECK_INTERVAL).try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
 
     let mut table = Table::new(format!(
         "{} sessions over {} each; archive on {ARCHIVE_CORE_COUNT} cores: {:.1} s of CPU, idle {:.0} MB, peak {:.0} MB, restart in {:.1?}",
@@ -80,20 +85,6 @@ pub(super) fn measure_archive_load(
     ];
     rows.into_iter().for_each(|(label, values)| table.add_quantile_row(label, values));
     Ok(table)
-}
-
-/// Gives every `interval`th tablet the boards of the tablet that is half of the fleet away, instead of its own.
-fn reassign_tablets(tablets: &[Device], interval: usize) -> Result<()> {
-    let mut changes = Vec::new();
-    for index in (0..tablets.len()).filter(|index| index.checked_rem(interval) == Some(0)) {
-        let joined = tablets[(index + tablets.len() / 2) % tablets.len()].list_active_boards()?;
-        let mut left = tablets[index].list_active_boards()?;
-        left.retain(|board| !joined.contains(board));
-        changes.push((&tablets[index], joined, left));
-    }
-    changes
-        .into_iter()
-        .try_for_each(|(tablet, joined, left)| Ok(tablet.client.change_replica_set(&joined, &left)?))
 }
 
 impl Session {
@@ -165,28 +156,4 @@ fn list_complete_meetings(sessions: &[Session]) -> Result<Vec<&Meeting>> {
         .collect();
     ensure!(errors.is_empty(), "{} meetings ended incomplete, the first with {:?}", errors.len(), errors[0]);
     Ok(meetings)
-}
-
-/// Restricts the threads of `device`, and so those that they start, to [`ARCHIVE_CORE_COUNT`] cores.
-#[cfg(target_os = "linux")]
-fn restrict_cores(device: Device) -> Result<Device> {
-    use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
-    let (allowed, mut cores) = (sched_getaffinity(None)?, CpuSet::new());
-    (0..CpuSet::MAX_CPU)
-        .filter(|&core| allowed.is_set(core))
-        .take(ARCHIVE_CORE_COUNT)
-        .for_each(|core| cores.set(core));
-    for task in std::fs::read_dir(format!("/proc/{}/task", device.process.id()))? {
-        let id = task?.file_name().to_string_lossy().parse()?;
-        match sched_setaffinity(Pid::from_raw(id), &cores) {
-            Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-            Err(error) => return Err(error.into()),
-        }
-    }
-    Ok(device)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn restrict_cores(_: Device) -> Result<Device> {
-    anyhow::bail!("restricting the archive to {ARCHIVE_CORE_COUNT} cores needs Linux")
 }

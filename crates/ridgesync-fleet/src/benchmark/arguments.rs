@@ -42,10 +42,10 @@ pub struct BenchmarkArguments {
         default_value = "20,40,120,700,1400"
     )]
     pub crew_round_trips_ms: Vec<u64>,
-    /// In `shift-change`, one crew in this many has changed all its boards. 0 means none.
+    /// In `shift-change` and `archive-load`, one crew or single tablet in this many has changed all its boards. 0 means none.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub reassignment_interval: usize,
-    /// The number of tablets that return at once in `shift-change` [default: 500, or all that --prepared-dir has].
+    /// The number of tablets that return at once in `shift-change` and `archive-load` [default: 500, or all that --prepared-dir has].
     #[arg(long = "sessions", value_name = "COUNT")]
     pub session_count: Option<usize>,
     /// Measure this `ridgesync` binary, such as an earlier release. It also prepares the data directories.
@@ -58,6 +58,9 @@ pub struct BenchmarkArguments {
     /// describe the scenario, the tablets and the hours are ignored.
     #[arg(long = "prepared-dir", value_name = "DIR")]
     pub prepared_directory: Option<PathBuf>,
+    /// Only fill --prepared-dir with what the measurements need.
+    #[arg(long = "prepare-only", requires = "prepared_directory")]
+    pub only_prepares: bool,
     #[command(flatten, next_help_heading = "Options of shift-change")]
     #[allow(missing_docs)]
     pub shift_change: ShiftChangeOptions,
@@ -89,9 +92,9 @@ pub enum Measurement {
     TabletMeetings,
     /// A current tablet downloads the fleet's relay data over Wi-Fi, and over loopback.
     Wifi,
-    /// Many tablets catch up at once from an archive on 8 cores, which is then killed at the peak.
+    /// Many tablets each hold one meeting at once with an archive on 8 cores, which is then killed at the peak.
     ArchiveLoad,
-    /// Many tablets catch up at once from two archives, one of which loses power at the peak.
+    /// Short for `shift-change --running-archives 2 --fault pause`.
     Failover,
     /// Reads, commits, the change stream, bulk joins, import and export through the library, HTTP and the CLI.
     Features,
@@ -105,6 +108,13 @@ impl BenchmarkArguments {
     /// Whether a measured node runs inside the benchmark's process, which must then keep a node's allocator.
     pub fn runs_node_in_process(&self) -> bool {
         [Measurement::Features, Measurement::Headquarters]
+            .iter()
+            .any(|other| self.measurements.contains(other))
+    }
+
+    /// Whether a measurement uses the options of `shift-change`.
+    pub fn has_shift_change(&self) -> bool {
+        [Measurement::ShiftChange, Measurement::Failover]
             .iter()
             .any(|other| self.measurements.contains(other))
     }

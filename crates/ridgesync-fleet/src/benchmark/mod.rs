@@ -5,7 +5,6 @@ mod arguments;
 mod catch_up;
 mod crew;
 mod device_reports;
-mod failover;
 mod features;
 mod headquarters;
 mod selection;
@@ -35,9 +34,7 @@ use workload::Workload;
 ///
 /// For packet links it moves the process into a network namespace, so call it before the process starts a thread.
 pub fn run_benchmark_command(arguments: &BenchmarkArguments) -> Result<()> {
-    if arguments.measurements.contains(&Measurement::ShiftChange)
-        && arguments.shift_change.uses_packet_links()
-    {
+    if arguments.has_shift_change() && arguments.shift_change.uses_packet_links() {
         enter_network_namespace(&arguments.shift_change.tcp_settings)?;
     }
     let executable = std::env::current_exe().context("cannot find the ridgesync executable")?;
@@ -61,6 +58,9 @@ pub fn run_benchmark(
     let directory =
         &arguments.prepared_directory.clone().unwrap_or(temporary_directory.path().join("prepared"));
     let workload = Workload::prepare(arguments, directory, temporary_directory.path())?;
+    if arguments.only_prepares {
+        return Ok(());
+    }
     for &measurement in &arguments.measurements {
         let testbed = &Testbed::new(
             executable,
@@ -69,13 +69,13 @@ pub fn run_benchmark(
             arguments.unshaped,
             !arguments.no_relay,
         )?;
+        let measure_shift_change = |options: &ShiftChangeOptions| {
+            let names = workload.select_returning_tablets(arguments)?;
+            shift_change::measure_shift_change(testbed, options, &names, arguments.reassignment_interval)
+        };
         let table = match measurement {
-            Measurement::ShiftChange => shift_change::measure_shift_change(
-                testbed,
-                &arguments.shift_change,
-                &workload.select_returning_tablets(arguments)?,
-                arguments.reassignment_interval,
-            ),
+            Measurement::ShiftChange => measure_shift_change(&arguments.shift_change),
+            Measurement::Failover => measure_shift_change(&arguments.shift_change.to_failover()),
             Measurement::CatchUp => catch_up::measure_catch_ups(testbed, &workload.tablets),
             Measurement::Gateway => catch_up::measure_gateway(testbed, &workload.tablets),
             Measurement::SmallSyncs => small_syncs::measure_small_syncs(testbed, &workload.tablets),
@@ -84,11 +84,10 @@ pub fn run_benchmark(
             Measurement::NewTablet => transfers::measure_new_tablet(testbed),
             Measurement::Tablet => tablet::measure_tablets(testbed, &workload.tablets),
             Measurement::TabletMeetings => tablet::measure_tablet_meetings(testbed, &workload.tablets),
-            Measurement::Failover => failover::measure_failover(testbed, &workload.load_tablets),
             Measurement::Wifi => transfers::measure_relay_downloads(testbed, &workload.tablets[0]),
             Measurement::ArchiveLoad => archive_load::measure_archive_load(
                 testbed,
-                &workload.load_tablets,
+                &workload.select_returning_tablets(arguments)?,
                 arguments.reassignment_interval,
             ),
             Measurement::Features => features::measure_features(testbed, &workload.tablets[0]),

@@ -20,8 +20,6 @@ pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
 pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
 pub(super) const MEGABYTE: f64 = 1e6;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// Of many tablets, one in this many is compared with the archive.
-const CHECK_INTERVAL: usize = 10;
 /// The longest that one request, or one wait for a condition, may take.
 const TIMEOUT: Duration = Duration::from_secs(1800);
 /// The longest wait for the bytes that are in flight at the end of a meeting.
@@ -319,8 +317,22 @@ pub(super) fn connect_live_sessions(devices: &[Device]) -> Result<()> {
     })
 }
 
-pub(super) fn check_sample_of_tablets(tablets: &[Device], archive: &Device) -> Result<()> {
-    tablets.iter().step_by(CHECK_INTERVAL).try_for_each(|tablet| tablet.check_boards(archive).map(drop))
+/// Every `interval`th crew of `tablets` leaves its boards, and joins those of the tablet that is half of the fleet away.
+/// 0 means none.
+pub(super) fn reassign_crews(tablets: &[Device], crew_size: usize, interval: usize) -> Result<()> {
+    let mut changes = Vec::new();
+    for (index, crew) in tablets.chunks(crew_size).enumerate() {
+        if index.checked_rem(interval) == Some(0) {
+            let joined =
+                tablets[(index * crew_size + tablets.len() / 2) % tablets.len()].list_active_boards()?;
+            changes.extend(crew.iter().map(|tablet| (tablet, joined.clone())));
+        }
+    }
+    changes.into_iter().try_for_each(|(tablet, joined)| {
+        let mut left = tablet.list_active_boards()?;
+        left.retain(|board| !joined.contains(board));
+        Ok(tablet.client.change_replica_set(&joined, &left)?)
+    })
 }
 
 pub(super) fn wait_until(interval: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {

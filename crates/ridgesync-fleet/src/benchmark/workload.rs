@@ -39,17 +39,13 @@ impl Workload {
         temporary_directory: &Path,
     ) -> Result<Self> {
         let manifest_path = directory.join(MANIFEST_NAME);
-        let [needs_crew, has_gateway, has_failover, has_archive_load, has_shift_change] = [
-            Measurement::Crew,
-            Measurement::Gateway,
-            Measurement::Failover,
-            Measurement::ArchiveLoad,
-            Measurement::ShiftChange,
-        ]
-        .map(|needed| arguments.measurements.contains(&needed));
+        let [needs_crew, has_gateway, has_failover, has_archive_load] =
+            [Measurement::Crew, Measurement::Gateway, Measurement::Failover, Measurement::ArchiveLoad]
+                .map(|needed| arguments.measurements.contains(&needed));
+        let has_shift_change = arguments.has_shift_change();
         let has_second_archive =
             has_failover || (has_shift_change && arguments.shift_change.archive_count == 2);
-        let needs_load = has_failover || has_archive_load || has_shift_change;
+        let needs_load = has_archive_load || has_shift_change;
         if let Ok(manifest) = fs::read(&manifest_path) {
             let workload: Self = serde_json::from_slice(&manifest)
                 .with_context(|| format!("{} is malformed", manifest_path.display()))?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -59,8 +59,8 @@ impl FaultInjector {
         if let Some((index, _)) = self.outage {
             archives[index].recover()?;
         }
-        ensure!(self.first_time.is_some(), "the run ended before it had the bytes for fault {}", self.fault);
-        Ok(self.first_time.expect("it was checked above"))
+        self.first_time
+            .with_context(|| format!("the run ended before it had the bytes for fault {}", self.fault))
     }
 
     fn poll_archives(

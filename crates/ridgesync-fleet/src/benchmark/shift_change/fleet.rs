@@ -76,22 +76,6 @@ impl Fleet {
         Ok(Self { archives, tablets, archive_core_count, tablet_core_count })
     }
 
-    /// Gives each tablet of every `interval`th crew the boards of the tablet that is half of the fleet away, instead of
-    /// its own. 0 means none.
-    pub fn reassign_crews(&self, crew_size: usize, interval: usize) -> Result<()> {
-        let (tablets, mut changes) = (&self.tablets, Vec::new());
-        for index in (0..tablets.len()).filter(|index| (index / crew_size).checked_rem(interval) == Some(0)) {
-            let joined = tablets[(index / crew_size * crew_size + tablets.len() / 2) % tablets.len()]
-                .list_active_boards()?;
-            let mut left = tablets[index].list_active_boards()?;
-            left.retain(|board| !joined.contains(board));
-            changes.push((&tablets[index], joined, left));
-        }
-        changes
-            .into_iter()
-            .try_for_each(|(tablet, joined, left)| Ok(tablet.client.change_replica_set(&joined, &left)?))
-    }
-
     /// Writes each archive's status, which counts the paths that the protocol took, to `directory`.
     pub fn write_status(&self, directory: &Path) -> Result<()> {
         for (archive, name) in self.archives.iter().zip([ARCHIVE_NAME, SECOND_ARCHIVE_NAME]) {

@@ -16,7 +16,7 @@ use anyhow::{Context, Result, ensure};
 pub use options::{Fault, ShiftChangeOptions};
 
 use super::table::Table;
-use super::testbed::Testbed;
+use super::testbed::{Testbed, reassign_crews};
 use faults::FaultInjector;
 use fleet::Fleet;
 use report::Report;
@@ -43,7 +43,7 @@ pub(super) fn measure_shift_change(
         }
         eprintln!("Starting {} tablets for run {run_name}", tablet_names.len());
         let mut fleet = Fleet::start(testbed, options, tablet_names, log_directory.as_deref())?;
-        fleet.reassign_crews(options.crew_size.into(), reassignment_interval)?;
+        reassign_crews(&fleet.tablets, options.crew_size.into(), reassignment_interval)?;
         let injector = fault.map(|fault| FaultInjector::new(fault, baseline, options.link_seed));
         let record = run::run_shift_change(testbed, options, &mut fleet, injector)
             .with_context(|| format!("run {run_name} failed"))?;
@@ -51,7 +51,9 @@ pub(super) fn measure_shift_change(
             report::write_tablet_records(&record, directory)?;
             fleet.write_status(directory)?;
         }
-        notes.push(report::describe_resources(fault, &record, &fleet));
+        let note = report::describe_resources(fault, &record, &fleet);
+        eprintln!("Run {run_name}: {}; {note}", report::summarize_run(&record));
+        notes.push(note);
         anyhow::Ok((record, fleet.archives))
     };
     let (baseline, archives) = run_once(None, &[])?;

@@ -73,6 +73,11 @@ impl ShiftChangeOptions {
             || self.faults.iter().any(|fault| matches!(fault, Fault::Stall(_) | Fault::NewAddress))
     }
 
+    /// The options of `failover`: two archives, of which one is paused.
+    pub fn to_failover(&self) -> Self {
+        Self { archive_count: 2, faults: vec![Fault::Pause(None)], ..self.clone() }
+    }
+
     pub(super) fn get_tablets_per_link(&self) -> usize {
         if self.has_own_links { 1 } else { self.crew_size.into() }
     }

@@ -94,6 +94,13 @@ impl<'a> Report<'a> {
     }
 }
 
+/// The main figures of a run, for the progress output.
+pub(super) fn summarize_run(record: &RunRecord) -> String {
+    let (durations_s, byte_counts) = list_current_figures(record);
+    let (p99_s, median_bytes) = (compute_quantile(durations_s, 0.99), compute_quantile(byte_counts, 0.5));
+    format!("until current p99 {p99_s:.1} s, median {median_bytes:.0} B")
+}
+
 /// One line with the CPU time and the memory of a run.
 pub(super) fn describe_resources(fault: Option<Fault>, record: &RunRecord, fleet: &Fleet) -> String {
     let mut parts =

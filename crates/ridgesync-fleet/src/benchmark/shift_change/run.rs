@@ -111,6 +111,7 @@ pub(super) fn run_shift_change(
             let mut next_progress = PROGRESS_INTERVAL;
             loop {
                 let open_count = observers.iter().filter(|observer| !observer.is_finished()).count();
+                injector.as_mut().map_or(Ok(()), |injector| injector.poll(archives, &links))?;
                 if open_count == 0 {
                     return Ok(());
                 }
@@ -119,7 +120,6 @@ pub(super) fn run_shift_change(
                     "{open_count} tablets are incomplete after --timeout-s {}",
                     options.timeout_s
                 );
-                injector.as_mut().map_or(Ok(()), |injector| injector.poll(archives, &links))?;
                 if start.elapsed() >= next_progress {
                     let bytes: u64 = links.iter().map(|link| link.sum_traffic().count_bytes()).sum();
                     eprintln!("[{:5} s] {open_count} tablets incomplete, {bytes} B", next_progress.as_secs());
