@@ -1,5 +1,7 @@
 //! Sends, acknowledges, stores and expires alerts.
 
+use super::requests::index_request;
+use super::staging::Staging;
 use super::{Replica, RequestOutcome};
 use crate::alerts::{
     AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, Capacity, Content, MAX_UNARCHIVED_COUNT,
@@ -45,17 +47,19 @@ impl<S: Store> Replica<S> {
                 return Err(ReplicaError::InvalidRequest(message.to_owned()));
             }
         }
-        let (device, request_hash) = (self.config.device, request_id.map(|id| RequestHash::new(id).0));
+        let (device, request_hash) =
+            (self.staging.state.device(), request_id.map(|id| RequestHash::new(id).0));
         // A retry on a restored disk gets the first id, also if the first alert has not returned yet.
         let nonce = request_id.map(|request_id| compute_hash(&(request_id, &boards, text)));
-        let id = AlertId::new(device, nonce.unwrap_or_else(|| self.draw_random()));
-        let (state, log, scope) = (&self.state, self.state.alerts(), self.state.get_listed_alert_scope());
+        let id = AlertId::new(device, nonce.unwrap_or_else(|| self.staging.author.draw_random()));
+        let (state, log, scope) =
+            (&self.staging.state, self.staging.state.alerts(), self.staging.state.get_listed_alert_scope());
         for board in
             boards.iter().filter(|board| !state.joining().contains(*board) || state.hidden().contains(*board))
         {
             state.get_board(board)?;
         }
-        if self.flushed.is_revoked(device) {
+        if self.staging.view().is_revoked(device) {
             return Err(AlertError::DeviceRevoked.into());
         }
         let is_unarchived =
@@ -73,14 +77,14 @@ impl<S: Store> Replica<S> {
                 latest_rank = rank;
             }
         }
-        let clock_s = self.state.read_alert_clock(now);
-        if let retry_after_s @ 1.. = self.state.alerts().get_send_delay_s(clock_s) {
+        let clock_s = self.staging.state.read_alert_clock(now);
+        if let retry_after_s @ 1.. = self.staging.state.alerts().get_send_delay_s(clock_s) {
             return Err(AlertError::RateExceeded { retry_after_s }.into());
         }
         let rank_offset = latest_rank.saturating_add(1).saturating_sub(now.wall_s);
         let content = Content { sent_at_s: now.wall_s, rank_offset, request_hash, boards, text: text.into() };
         let batch = AlertBatch::from_alert(id, content, device_name);
-        self.run_staged(|replica| replica.merge_alerts(batch, AlertChange::Sent, now))?;
+        self.run_staged(|staging, _| merge_alerts(staging, batch, AlertChange::Sent, now))?;
         Ok(id)
     }
 
@@ -92,72 +96,80 @@ impl<S: Store> Replica<S> {
         device_name: &str,
         now: Time,
     ) -> Result<(), ReplicaError> {
-        let (state, device) = (&self.state, self.config.device);
+        let (state, device) = (&self.staging.state, self.staging.state.device());
         let thread = state.alerts().get_thread(id);
         let thread = thread.filter(|thread| state.is_alert_listed(thread, &state.get_listed_alert_scope()));
         if thread.ok_or(AlertError::NotFound(id))?.find_record(Some(device)).is_some() {
             return Ok(());
         }
         let batch = AlertBatch::from_ack(id, device, device_name);
-        Ok(self.run_staged(|replica| replica.merge_alerts(batch, AlertChange::Merged, now))?)
+        Ok(self.run_staged(|staging, _| merge_alerts(staging, batch, AlertChange::Merged, now))?)
     }
+}
 
-    pub(super) fn ingest_alerts(
-        &mut self,
-        AlertDelivery(batch): AlertDelivery,
-        now: Time,
-    ) -> Result<(), StoreError> {
-        self.merge_alerts(batch, AlertChange::Merged, now)
-    }
+pub fn ingest_alerts(
+    staging: &mut Staging<impl Store>,
+    AlertDelivery(batch): AlertDelivery,
+    now: Time,
+) -> Result<(), StoreError> {
+    merge_alerts(staging, batch, AlertChange::Merged, now)
+}
 
-    /// Removes the threads whose lifetime has ended.
-    pub(super) fn expire_alerts(&mut self, now: Time) -> Result<(), StoreError> {
-        let (clock_s, log) = (self.state.read_alert_clock(now), self.state.alerts());
-        if log.is_empty() || clock_s < log.clock_s() + CLOCK_INTERVAL_S {
-            return Ok(());
-        }
-        self.change_alerts(AlertChange::Removed(log.list_expired(clock_s)), clock_s)
+/// Removes the threads whose lifetime has ended.
+pub fn expire_alerts(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
+    let (clock_s, log) = (staging.state.read_alert_clock(now), staging.state.alerts());
+    if log.is_empty() || clock_s < log.clock_s() + CLOCK_INTERVAL_S {
+        return Ok(());
     }
+    change_alerts(staging, AlertChange::Removed(log.list_expired(clock_s)), clock_s)
+}
 
-    /// Stages what the log lacks of its second copy.
-    pub(super) fn recover_alerts(&mut self, copy: &AlertLog, now: Time) -> Result<(), StoreError> {
-        if copy.clock_s() > self.state.alerts().clock_s() {
-            self.change_alerts(AlertChange::None, copy.clock_s())?;
-        }
-        let batches = copy.list_recovered_batches(self.state.alerts());
-        batches.into_iter().try_for_each(|batch| self.merge_alerts(batch, AlertChange::Merged, now))
+/// Stages what the log lacks of its second copy.
+pub fn recover_alerts(
+    staging: &mut Staging<impl Store>,
+    copy: &AlertLog,
+    now: Time,
+) -> Result<(), StoreError> {
+    if copy.clock_s() > staging.state.alerts().clock_s() {
+        change_alerts(staging, AlertChange::None, copy.clock_s())?;
     }
+    let batches = copy.list_recovered_batches(staging.state.alerts());
+    batches.into_iter().try_for_each(|batch| merge_alerts(staging, batch, AlertChange::Merged, now))
+}
 
-    fn merge_alerts(
-        &mut self,
-        batch: AlertBatch,
-        create_change: fn(AlertBatch) -> AlertChange,
-        now: Time,
-    ) -> Result<(), StoreError> {
-        let (device, is_archive) = (self.config.device, self.config.is_archive);
-        let news =
-            self.state.alerts().select_news(if is_archive { batch.mark_archived(device) } else { batch });
-        if news.is_empty() && news.list_named_devices().next().is_none() {
-            return Ok(());
-        }
-        // That includes the alerts which this device has sent from a disk that was since replaced.
-        for (id, hash) in news.list_requests(device) {
-            self.index_request(RequestHash(hash), RequestOutcome::AlertSent { id })?;
-        }
-        let clock_s = self.state.read_alert_clock(now);
-        self.change_alerts(create_change(news), clock_s)?;
-        let (log, capacity) =
-            (self.state.alerts(), if is_archive { Capacity::ARCHIVE } else { Capacity::TABLET });
-        if !log.exceeds_capacity(capacity) {
-            return Ok(());
-        }
-        let excess = log.list_excess(capacity, device, &self.state.get_own_alert_scope());
-        self.change_alerts(AlertChange::Removed(excess), clock_s)
+fn merge_alerts(
+    staging: &mut Staging<impl Store>,
+    batch: AlertBatch,
+    create_change: fn(AlertBatch) -> AlertChange,
+    now: Time,
+) -> Result<(), StoreError> {
+    let (device, is_archive) = (staging.state.device(), staging.state.role().is_archive());
+    let news =
+        staging.state.alerts().select_news(if is_archive { batch.mark_archived(device) } else { batch });
+    if news.is_empty() && news.list_named_devices().next().is_none() {
+        return Ok(());
     }
+    // That includes the alerts which this device has sent from a disk that was since replaced.
+    for (id, hash) in news.list_requests(device) {
+        index_request(staging, RequestHash(hash), RequestOutcome::AlertSent { id })?;
+    }
+    let clock_s = staging.state.read_alert_clock(now);
+    change_alerts(staging, create_change(news), clock_s)?;
+    let (log, capacity) =
+        (staging.state.alerts(), if is_archive { Capacity::ARCHIVE } else { Capacity::TABLET });
+    if !log.exceeds_capacity(capacity) {
+        return Ok(());
+    }
+    let excess = log.list_excess(capacity, device, &staging.state.get_own_alert_scope());
+    change_alerts(staging, AlertChange::Removed(excess), clock_s)
+}
 
-    fn change_alerts(&mut self, change: AlertChange, clock_s: u64) -> Result<(), StoreError> {
-        // The run 0 is that of a second copy.
-        let run = (compute_hash(&(self.config.seed, "alerts")) as u32).max(1).to_le_bytes();
-        self.record(AlertEvent { run, clock_s, change })
-    }
+fn change_alerts(
+    staging: &mut Staging<impl Store>,
+    change: AlertChange,
+    clock_s: u64,
+) -> Result<(), StoreError> {
+    // The run 0 is that of a second copy.
+    let run = (compute_hash(&(staging.author.seed(), "alerts")) as u32).max(1).to_le_bytes();
+    staging.record(AlertEvent { run, clock_s, change })
 }

@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-
+use super::names::learn_stored_updates;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
-use crate::state::Label;
-use crate::store::{Store, StoreError};
+use crate::store::Store;
 use crate::view::list_recorded_conflicts;
 use crate::{BoardId, Dot, MAX_BOARD_NAME_LENGTH, Time};
 
@@ -35,7 +34,7 @@ impl<S: Store> Replica<S> {
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
         })?;
-        self.run_staged(|replica| replica.learn_stored_updates(&[dot].into_iter().collect()))?;
+        self.run_staged(|staging, _| learn_stored_updates(staging, &[dot].into_iter().collect()))?;
         Ok(dot)
     }
 
@@ -77,21 +76,5 @@ impl<S: Store> Replica<S> {
             check_limit("length of the acceptances", length, MAX_ENTRY_LENGTH / 2)?;
             Ok(slices)
         })
-    }
-
-    /// Updates the labels and the closings of the boards that changed since the last flush.
-    pub(super) fn apply_board_updates(&mut self) -> Result<(), StoreError> {
-        let changed =
-            self.changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
-        for board in changed.copied().collect::<Vec<_>>() {
-            let Some(slots) = self.state.boards().get(&board) else { continue };
-            // A state transfer brings updates without their entries.
-            let label = Label::from_board(slots);
-            if !label.updates.is_empty() && !self.state.replacements().shows_written_off() {
-                self.learn_labels([(board, label)])?;
-            }
-            self.update_closing(board, None)?;
-        }
-        Ok(())
     }
 }

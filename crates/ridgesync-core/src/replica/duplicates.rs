@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use super::Replica;
+use super::log::append_tagged_entry;
+use super::requests::list_requests_without_hash;
+use super::staging::Staging;
 use crate::causality::select_outside_past;
 use crate::duplicates::{
     RequestCopy, WRITE_BACK_HASH, add_correction, build_announcements, is_same_request,
@@ -27,199 +29,207 @@ const WRITE_BACK_KEY: &[u8] = &[0];
 /// Begins the key under which each own writer has its [`ReplicaConfig::lineage`](super::ReplicaConfig::lineage).
 const LINEAGE_PREFIX: u8 = 1;
 
-impl<S: Store> Replica<S> {
-    /// Indexes the new, stored `entries`, and issues the notices that follow from them.
-    pub(super) fn find_duplicates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        let (mut groups, mut retries, mut has_correction) = (BTreeSet::new(), BTreeSet::new(), false);
-        for entry in entries.iter().map(Entry::as_ref) {
-            let device = entry.dot.writer.device();
-            let is_indexed = device == self.state.device() || self.state.keeps_whole_log();
-            for (dot, hash) in list_announced_requests(entry).into_iter().filter(|_| is_indexed) {
-                groups.extend(self.index_announced_request(dot, hash, &mut retries)?);
-            }
-            let Some(hash) = entry.request_hash() else { continue };
-            has_correction |= self.state.get_copy_index().may_be_correction(hash);
-            if hash == WRITE_BACK_HASH {
-                self.index_entry(WRITE_BACK_KEY, entry.dot, entry.is_whole())?;
-            } else if is_indexed {
-                let others =
-                    self.index_entry(&create_request_key(device, hash), entry.dot, entry.is_whole())?;
-                if !others.is_empty() {
-                    groups.extend(self.compare_copies(entry, &others, &mut retries)?);
-                }
+/// Indexes the new, stored `entries`, and issues the notices that follow from them.
+pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> Result<(), StoreError> {
+    let (mut groups, mut retries, mut has_correction) = (BTreeSet::new(), BTreeSet::new(), false);
+    for entry in entries.iter().map(Entry::as_ref) {
+        let device = entry.dot.writer.device();
+        let is_indexed = device == staging.state.device() || staging.state.keeps_whole_log();
+        for (dot, hash) in list_announced_requests(entry).into_iter().filter(|_| is_indexed) {
+            groups.extend(index_announced_request(staging, dot, hash, &mut retries)?);
+        }
+        let Some(hash) = entry.request_hash() else { continue };
+        has_correction |= staging.state.get_copy_index().may_be_correction(hash);
+        if hash == WRITE_BACK_HASH {
+            index_entry(staging, WRITE_BACK_KEY, entry.dot, entry.is_whole())?;
+        } else if is_indexed {
+            let others =
+                index_entry(staging, &create_request_key(device, hash), entry.dot, entry.is_whole())?;
+            if !others.is_empty() {
+                groups.extend(compare_copies(staging, entry, &others, &mut retries)?);
             }
         }
-        if has_correction {
-            groups
-                .extend(self.state.notices().all().keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
-        }
-        self.record_notices(self.build_notices(groups, retries)?).map(drop)
     }
-
-    /// Indexes some of the entries that an earlier release has stored. Returns whether there were any.
-    pub(super) fn index_released_entries(&mut self) -> Result<bool, StoreError> {
-        let unindexed = self.state.log().unindexed_requests();
-        let Some(ranges) = unindexed.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next() else {
-            return Ok(false);
-        };
-        let mut entries = Vec::new();
-        self.store.scan_entries(&ranges, &mut |entry| {
-            entries.extend(entry.request_hash().map(|_| entry.to_entry()))
-        })?;
-        self.find_duplicates(&entries)?;
-        self.record(LogEvent::RequestsIndexed(ranges.into_iter().collect()))?;
-        if self.state.log().unindexed_requests().is_empty() && self.writes_repairs() {
-            for tags in build_announcements(&self.list_requests_without_hash()?) {
-                let stamp = self.state.issue_successor();
-                self.append_tagged_entry(stamp, tags, &[])?;
-            }
-        }
-        Ok(true)
+    if has_correction {
+        groups.extend(staging.state.notices().all().keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
     }
+    record_notices(staging, build_notices(staging, groups, retries)?).map(drop)
+}
 
-    /// Records that this store has committed under `writer`.
-    pub(super) fn record_lineage(&mut self, writer: WriterId) -> Result<(), StoreError> {
-        let lineage = self.config.lineage.to_be_bytes();
-        self.store.put_value(Table::RequestEntries, &create_lineage_key(writer), Some(&lineage))
-    }
-
-    /// Whether this store has committed under `writer`, and has not been replaced by a copy since.
-    fn is_from_lineage(&self, writer: WriterId) -> Result<bool, StoreError> {
-        let lineage = self.store.get_value(Table::RequestEntries, &create_lineage_key(writer))?;
-        Ok(lineage.is_some_and(|lineage| lineage == self.config.lineage.to_be_bytes()))
-    }
-
-    /// Indexes the entry `dot` under `hash`, and returns the result of [`Replica::compare_copies`] for it.
-    fn index_announced_request(
-        &mut self,
-        dot: Dot,
-        hash: RequestHash,
-        retries: &mut BTreeSet<Dot>,
-    ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
-        let (others, mut entry) =
-            (self.index_entry(&create_request_key(dot.writer.device(), hash), dot, true)?, None);
-        if !others.is_empty() {
-            self.store.scan_entries(&[dot.into()], &mut |stored| entry = Some(stored.to_entry()))?;
-        }
-        entry.map_or(Ok(None), |entry| self.compare_copies(entry.as_ref(), &others, retries))
-    }
-
-    /// Records a peer's new `notices` of repeated requests. The log can have corrections that the peer lacked.
-    pub(super) fn learn_duplicates(&mut self, notices: Vec<Notice>) -> Result<(), StoreError> {
-        let groups = notices.iter().filter_map(Notice::get_copies).map(<[_]>::to_vec).collect();
-        let extended = self.build_notices(groups, BTreeSet::new())?;
-        self.record_notices(notices.into_iter().chain(extended).collect()).map(drop)
-    }
-
-    /// Returns whether any is new.
-    pub(super) fn record_notices(&mut self, mut notices: BTreeSet<Notice>) -> Result<bool, StoreError> {
-        notices.retain(|notice| !self.state.notices().all().contains_key(notice));
-        if notices.is_empty() {
-            Ok(false)
-        } else {
-            self.record(NoticeEvent::DuplicatesLearned(notices.into_iter().collect())).map(|()| true)
+/// Indexes some of the entries that an earlier release has stored. Returns whether there were any.
+pub fn index_released_entries(staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
+    let unindexed = staging.state.log().unindexed_requests();
+    let Some(ranges) = unindexed.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next() else {
+        return Ok(false);
+    };
+    let mut entries = Vec::new();
+    staging
+        .store
+        .scan_entries(&ranges, &mut |entry| entries.extend(entry.request_hash().map(|_| entry.to_entry())))?;
+    find_duplicates(staging, &entries)?;
+    staging.record(LogEvent::RequestsIndexed(ranges.into_iter().collect()))?;
+    if staging.state.log().unindexed_requests().is_empty() && staging.writes_repairs() {
+        for tags in build_announcements(&list_requests_without_hash(staging)?) {
+            let stamp = staging.state.issue_successor();
+            append_tagged_entry(staging, stamp, tags, &[])?;
         }
     }
+    Ok(true)
+}
 
-    /// The notices of the proven `retries`, and of each of `groups` with the corrections that the log has for it.
-    fn build_notices(
-        &self,
-        groups: BTreeSet<Vec<RequestCopy>>,
-        mut retries: BTreeSet<Dot>,
-    ) -> Result<BTreeSet<Notice>, StoreError> {
-        let mut groups = Vec::from_iter(groups);
-        for correction in self.read_corrections(&groups)? {
-            retries
-                .extend(groups.iter_mut().filter_map(|copies| add_correction(copies, correction.as_ref())));
-        }
-        let proofs = retries.into_iter().map(|dot| Notice::ProvenRetry { dot });
-        Ok(proofs
-            .chain(groups.into_iter().map(|copies| Notice::Duplicates { copies: copies.into() }))
-            .collect())
-    }
+/// Records that this store has committed under `writer`.
+pub fn record_lineage(staging: &mut Staging<impl Store>, writer: WriterId) -> Result<(), StoreError> {
+    let lineage = staging.author.lineage().to_be_bytes();
+    staging.store.put_value(Table::RequestEntries, &create_lineage_key(writer), Some(&lineage))
+}
 
-    /// The whole entries that may correct a copy in `groups` or another such entry, in a causal order.
-    fn read_corrections(&self, groups: &[Vec<RequestCopy>]) -> Result<Vec<Entry>, StoreError> {
-        let mut corrections = Vec::new();
-        if groups.is_empty() {
-            return Ok(corrections);
-        }
-        let hashes = BTreeSet::from_iter(
-            groups.iter().flat_map(|copies| list_correction_hashes(copies)).map(|hash| hash.0),
-        );
-        let authors = BTreeSet::from_iter(groups.iter().flatten().map(|copy| copy.get_dot().writer.device()));
-        let authored = self.state.whole().filter_devices(|device| authors.contains(&device));
-        let write_backs = DotSet::from_iter(self.read_indexed_dots(WRITE_BACK_KEY)?);
-        self.store.scan_dots(
-            &authored.union(&write_backs.intersection(self.state.whole())),
-            &mut |entry| {
-                corrections.extend(
-                    entry.request_hash().filter(|hash| hashes.contains(&hash.0)).map(|_| entry.to_entry()),
-                )
-            },
-        )?;
-        corrections.sort_by_key(|entry| entry.stamp);
-        Ok(corrections)
-    }
+/// Whether this store has committed under `writer`, and has not been replaced by a copy since.
+fn is_from_lineage(staging: &Staging<impl Store>, writer: WriterId) -> Result<bool, StoreError> {
+    let lineage = staging.store.get_value(Table::RequestEntries, &create_lineage_key(writer))?;
+    Ok(lineage.is_some_and(|lineage| lineage == staging.author.lineage().to_be_bytes()))
+}
 
-    /// Lists the entry `dot` under `key` if `is_whole`. Returns the other entries with that key.
-    fn index_entry(&mut self, key: &[u8], dot: Dot, is_whole: bool) -> Result<DotSet, StoreError> {
-        let mut dots = self.read_indexed_dots(key)?;
-        if is_whole && dots.insert(dot) {
-            self.store.put_value(Table::RequestEntries, key, Some(&serialize(&dots)))?;
-        }
-        Ok(dots.into_iter().filter(|other| *other != dot).collect())
+/// Indexes the entry `dot` under `hash`, and returns the result of [`compare_copies`] for it.
+fn index_announced_request(
+    staging: &mut Staging<impl Store>,
+    dot: Dot,
+    hash: RequestHash,
+    retries: &mut BTreeSet<Dot>,
+) -> Result<Option<Vec<RequestCopy>>, StoreError> {
+    let (others, mut entry) =
+        (index_entry(staging, &create_request_key(dot.writer.device(), hash), dot, true)?, None);
+    if !others.is_empty() {
+        staging.store.scan_entries(&[dot.into()], &mut |stored| entry = Some(stored.to_entry()))?;
     }
+    entry.map_or(Ok(None), |entry| compare_copies(staging, entry.as_ref(), &others, retries))
+}
 
-    fn read_indexed_dots(&self, key: &[u8]) -> Result<BTreeSet<Dot>, StoreError> {
-        let bytes = self.store.get_value(Table::RequestEntries, key)?;
-        bytes.map_or(Ok(BTreeSet::new()), |bytes| postcard::from_bytes(&bytes).map_err(describe_damage))
-    }
+/// Records a peer's new `notices` of repeated requests. The log can have corrections that the peer lacked.
+pub fn learn_duplicates(staging: &mut Staging<impl Store>, notices: Vec<Notice>) -> Result<(), StoreError> {
+    let groups = notices.iter().filter_map(Notice::get_copies).map(<[_]>::to_vec).collect();
+    let extended = build_notices(staging, groups, BTreeSet::new())?;
+    record_notices(staging, notices.into_iter().chain(extended).collect()).map(drop)
+}
 
-    /// The copies among `entry` and the `others` with its request hash, if the log has several whole. Adds those that are
-    /// proven to be retries to `retries`.
-    fn compare_copies(
-        &self,
-        entry: EntryRef<'_>,
-        others: &DotSet,
-        retries: &mut BTreeSet<Dot>,
-    ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
-        let mut copies = Vec::new();
-        self.store.scan_dots(others, &mut |other| {
-            // The placeholder of a written-off entry has no stamp.
-            if other.is_whole()
-                && other.stamp != Stamp::default()
-                && (!entry.is_whole() || is_same_request(entry, other))
-            {
-                copies.push(other.to_entry());
-            }
-        })?;
-        // A store that had `entry` would not have committed these, and no other has been in use since it did.
-        let is_from_lineage = self.is_from_lineage(entry.dot.writer)?;
-        for dot in copies.iter().map(|copy| copy.dot).filter(|dot| !is_from_lineage || entry.dot < *dot) {
-            retries.extend(self.is_from_lineage(dot.writer)?.then_some(dot));
-        }
-        if copies.is_empty() || !entry.is_whole() {
-            return Ok(None);
-        }
-        copies.push(entry.to_entry());
-        for copy in &copies {
-            retries.extend(self.follows_later_dated_copy(copy, &copies)?.then_some(copy.dot));
-        }
-        copies.sort_by_key(|copy| copy.dot);
-        Ok(Some(copies.iter().map(|copy| RequestCopy::new(copy.as_ref())).collect()))
+/// Returns whether any is new.
+pub fn record_notices(
+    staging: &mut Staging<impl Store>,
+    mut notices: BTreeSet<Notice>,
+) -> Result<bool, StoreError> {
+    notices.retain(|notice| !staging.state.notices().all().contains_key(notice));
+    if notices.is_empty() {
+        Ok(false)
+    } else {
+        staging.record(NoticeEvent::DuplicatesLearned(notices.into_iter().collect())).map(|()| true)
     }
+}
 
-    /// Whether the log shows that `head` causally follows one of `copies` that has a later wall time.
-    fn follows_later_dated_copy(&self, head: &Entry, copies: &[Entry]) -> Result<bool, StoreError> {
-        let is_candidate = |copy: &&Entry| {
-            copy.stamp < head.stamp && find_wall_s(Entry::as_ref(copy)) > find_wall_s(head.as_ref())
-        };
-        let candidates =
-            Vec::from_iter(copies.iter().filter(is_candidate).map(|copy| (copy.dot, copy.stamp)));
-        let outside = select_outside_past(&self.store, head.dot, &candidates, &mut MAX_SCANNED_COUNT.into())?;
-        Ok(outside.is_some_and(|outside| outside.len() < candidates.len()))
+/// The notices of the proven `retries`, and of each of `groups` with the corrections that the log has for it.
+fn build_notices(
+    staging: &Staging<impl Store>,
+    groups: BTreeSet<Vec<RequestCopy>>,
+    mut retries: BTreeSet<Dot>,
+) -> Result<BTreeSet<Notice>, StoreError> {
+    let mut groups = Vec::from_iter(groups);
+    for correction in read_corrections(staging, &groups)? {
+        retries.extend(groups.iter_mut().filter_map(|copies| add_correction(copies, correction.as_ref())));
     }
+    let proofs = retries.into_iter().map(|dot| Notice::ProvenRetry { dot });
+    Ok(proofs.chain(groups.into_iter().map(|copies| Notice::Duplicates { copies: copies.into() })).collect())
+}
+
+/// The whole entries that may correct a copy in `groups` or another such entry, in a causal order.
+fn read_corrections(
+    staging: &Staging<impl Store>,
+    groups: &[Vec<RequestCopy>],
+) -> Result<Vec<Entry>, StoreError> {
+    let mut corrections = Vec::new();
+    if groups.is_empty() {
+        return Ok(corrections);
+    }
+    let hashes = BTreeSet::from_iter(
+        groups.iter().flat_map(|copies| list_correction_hashes(copies)).map(|hash| hash.0),
+    );
+    let authors = BTreeSet::from_iter(groups.iter().flatten().map(|copy| copy.get_dot().writer.device()));
+    let authored = staging.state.whole().filter_devices(|device| authors.contains(&device));
+    let write_backs = DotSet::from_iter(read_indexed_dots(staging, WRITE_BACK_KEY)?);
+    staging.store.scan_dots(
+        &authored.union(&write_backs.intersection(staging.state.whole())),
+        &mut |entry| {
+            corrections.extend(
+                entry.request_hash().filter(|hash| hashes.contains(&hash.0)).map(|_| entry.to_entry()),
+            )
+        },
+    )?;
+    corrections.sort_by_key(|entry| entry.stamp);
+    Ok(corrections)
+}
+
+/// Lists the entry `dot` under `key` if `is_whole`. Returns the other entries with that key.
+fn index_entry(
+    staging: &mut Staging<impl Store>,
+    key: &[u8],
+    dot: Dot,
+    is_whole: bool,
+) -> Result<DotSet, StoreError> {
+    let mut dots = read_indexed_dots(staging, key)?;
+    if is_whole && dots.insert(dot) {
+        staging.store.put_value(Table::RequestEntries, key, Some(&serialize(&dots)))?;
+    }
+    Ok(dots.into_iter().filter(|other| *other != dot).collect())
+}
+
+fn read_indexed_dots(staging: &Staging<impl Store>, key: &[u8]) -> Result<BTreeSet<Dot>, StoreError> {
+    let bytes = staging.store.get_value(Table::RequestEntries, key)?;
+    bytes.map_or(Ok(BTreeSet::new()), |bytes| postcard::from_bytes(&bytes).map_err(describe_damage))
+}
+
+/// The copies among `entry` and the `others` with its request hash, if the log has several whole. Adds those that are
+/// proven to be retries to `retries`.
+fn compare_copies(
+    staging: &Staging<impl Store>,
+    entry: EntryRef<'_>,
+    others: &DotSet,
+    retries: &mut BTreeSet<Dot>,
+) -> Result<Option<Vec<RequestCopy>>, StoreError> {
+    let mut copies = Vec::new();
+    staging.store.scan_dots(others, &mut |other| {
+        // The placeholder of a written-off entry has no stamp.
+        if other.is_whole()
+            && other.stamp != Stamp::default()
+            && (!entry.is_whole() || is_same_request(entry, other))
+        {
+            copies.push(other.to_entry());
+        }
+    })?;
+    // A store that had `entry` would not have committed these, and no other has been in use since it did.
+    let is_entry_from_lineage = is_from_lineage(staging, entry.dot.writer)?;
+    for dot in copies.iter().map(|copy| copy.dot).filter(|dot| !is_entry_from_lineage || entry.dot < *dot) {
+        retries.extend(is_from_lineage(staging, dot.writer)?.then_some(dot));
+    }
+    if copies.is_empty() || !entry.is_whole() {
+        return Ok(None);
+    }
+    copies.push(entry.to_entry());
+    for copy in &copies {
+        retries.extend(follows_later_dated_copy(staging, copy, &copies)?.then_some(copy.dot));
+    }
+    copies.sort_by_key(|copy| copy.dot);
+    Ok(Some(copies.iter().map(|copy| RequestCopy::new(copy.as_ref())).collect()))
+}
+
+/// Whether the log shows that `head` causally follows one of `copies` that has a later wall time.
+fn follows_later_dated_copy(
+    staging: &Staging<impl Store>,
+    head: &Entry,
+    copies: &[Entry],
+) -> Result<bool, StoreError> {
+    let is_candidate = |copy: &&Entry| {
+        copy.stamp < head.stamp && find_wall_s(Entry::as_ref(copy)) > find_wall_s(head.as_ref())
+    };
+    let candidates = Vec::from_iter(copies.iter().filter(is_candidate).map(|copy| (copy.dot, copy.stamp)));
+    let outside = select_outside_past(&staging.store, head.dot, &candidates, &mut MAX_SCANNED_COUNT.into())?;
+    Ok(outside.is_some_and(|outside| outside.len() < candidates.len()))
 }
 
 fn create_request_key(device: DeviceId, hash: RequestHash) -> Vec<u8> {

@@ -1,19 +1,41 @@
 //! What local clients change: boards, the replica set and transactions.
 
-use super::future_stamps::FutureStamps;
+use super::log::append_entry;
+use super::private_boards::mark_private;
+use super::recovery::check_own_past;
+use super::requests::{publish_board_request, record_request};
+use super::tasks::closed_boards::update_closing;
+use super::tasks::due_slots::repair_boards;
+use super::tasks::future_stamps::FutureStamps;
+use super::tasks::gateway::drop_gateway_boards;
+use super::tasks::hidden_boards::select_boards_to_keep;
 use super::{Replica, RequestOutcome};
-use crate::entry::{Exemption, RequestHash};
+use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
-use crate::state::{DirectoryEvent, ReplicaSetEvent, State, VisibilityEvent};
+use crate::state::{DirectoryEvent, KeepRule, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Dot, Entry, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
+use crate::{BoardId, BoardSet, Dot, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
 
 /// The most boards that a tablet stores or joins.
 pub const MAX_REPLICA_SET_SIZE: usize = 250_000;
 
 impl<S: Store> Replica<S> {
+    /// Decides whether this tablet keeps the joining or active ones of `boards` while they are closed. Without this call after
+    /// a join, it keeps a board that it lists as closed at the join, or that is closed when it is first shown.
+    pub fn set_keep_closed(&mut self, boards: &[BoardId], keep_closed: bool) -> Result<(), StoreError> {
+        let rule = if keep_closed { KeepRule::Always } else { KeepRule::Never };
+        let replica_set = self
+            .staging
+            .state
+            .active()
+            .union(self.staging.state.joining())
+            .difference(self.staging.state.hidden());
+        let mut boards = boards.iter().filter(|board| replica_set.contains(**board));
+        self.run_staged(|staging, _| boards.try_for_each(|&board| update_closing(staging, board, Some(rule))))
+    }
+
     /// Creates a board that is active here at once.
     pub fn create_board(&mut self, name: &str) -> Result<BoardId, ReplicaError> {
         self.create_board_once(name, None)
@@ -33,25 +55,19 @@ impl<S: Store> Replica<S> {
             }
         }
         check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
-        if !self.state.role().is_archive() {
-            check_limit("board count", self.state.boards().len() + 1, MAX_REPLICA_SET_SIZE)?;
+        if !self.staging.state.role().is_archive() {
+            check_limit("board count", self.staging.state.boards().len() + 1, MAX_REPLICA_SET_SIZE)?;
         }
-        let board = loop {
-            self.next_board_counter = self.next_board_counter.wrapping_add(1);
-            let board = BoardId::new(self.config.device, self.next_board_counter);
-            if !self.state.directory().boards().contains(board) {
-                break board;
-            }
-        };
-        self.run_staged(|replica| {
-            replica.drop_gateway_boards()?;
-            replica.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
-            replica.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
-            replica.mark_private(board)?;
+        let board = self.staging.author.allocate_board_id(&self.staging.state);
+        self.run_staged(|staging, _| {
+            drop_gateway_boards(staging)?;
+            staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
+            staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
+            mark_private(staging, board)?;
             if let Some(request_id) = request_id {
-                replica.publish_board_request(request_id, board)?;
+                publish_board_request(staging, request_id, board)?;
             }
-            replica.record_request(request_id, RequestOutcome::BoardCreated { id: board })
+            record_request(staging, request_id, RequestOutcome::BoardCreated { id: board })
         })?;
         Ok(board)
     }
@@ -63,27 +79,31 @@ impl<S: Store> Replica<S> {
         if let Some(board) = join.intersection(&leave).iter().next() {
             return Err(ReplicaError::InvalidRequest(format!("board {board} is in both join and leave")));
         }
-        if let Some(board) =
-            leave.difference(self.state.joining()).iter().next().filter(|_| self.state.role().is_archive())
+        if let Some(board) = leave
+            .difference(self.staging.state.joining())
+            .iter()
+            .next()
+            .filter(|_| self.staging.state.role().is_archive())
         {
             return Err(ReplicaError::InvalidRequest(format!(
                 "leave names board {board}, but an archive stores every board"
             )));
         }
         // A gateway's boards are not in its replica set, so a leave changes nothing.
-        if self.state.role().is_gateway() && join.is_empty() {
+        if self.staging.state.role().is_gateway() && join.is_empty() {
             return Ok(());
         }
-        let replica_set = self.state.active().union(self.state.joining()).union(&join).difference(&leave);
+        let replica_set =
+            self.staging.state.active().union(self.staging.state.joining()).union(&join).difference(&leave);
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
-        Ok(self.run_staged(|replica| {
-            replica.drop_gateway_boards()?;
-            replica.repair_boards(&leave)?;
-            let kept = replica.select_boards_to_keep(&leave)?;
+        Ok(self.run_staged(|staging, tasks| {
+            drop_gateway_boards(staging)?;
+            repair_boards(staging, &mut tasks.repair, &leave)?;
+            let kept = select_boards_to_keep(staging, &leave)?;
             if !kept.is_empty() {
-                replica.record(ReplicaSetEvent::BoardsHidden(kept.clone()))?;
+                staging.record(ReplicaSetEvent::BoardsHidden(kept.clone()))?;
             }
-            replica.record(ReplicaSetEvent::Changed { join, leave: leave.difference(&kept) })
+            staging.record(ReplicaSetEvent::Changed { join, leave: leave.difference(&kept) })
         })?)
     }
 
@@ -138,9 +158,9 @@ impl<S: Store> Replica<S> {
             let message = format!("if_match has {tag_count} tags, but ops has {operation_count} operations");
             return Err(ReplicaError::InvalidRequest(message));
         }
-        self.run_staged(Self::repair_inconsistent_tasks)?;
+        self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
         for ((board, item), tag) in operations.iter().map(Operation::target).zip(tags) {
-            let Some(slot) = self.state.get_board(board)?.get_slot(item.as_bytes()) else {
+            let Some(slot) = self.staging.state.get_board(board)?.get_slot(item.as_bytes()) else {
                 return Err(OperationError::ItemNotFound { board, item: item.into() }.into());
             };
             let actual = slot.compute_tags(board);
@@ -164,8 +184,8 @@ impl<S: Store> Replica<S> {
         if expected == BoardUpdate::default() || self.has_outcome(request_id)? {
             return Ok(());
         }
-        let slots = self.state.get_board(board)?;
-        let name = self.state.get_board_name(board);
+        let slots = self.staging.state.get_board(board)?;
+        let name = self.staging.state.get_board_name(board);
         let actual =
             BoardUpdate { name: expected.name.and(name), closed: expected.closed.map(|_| slots.is_closed()) };
         if actual == expected {
@@ -196,59 +216,23 @@ impl<S: Store> Replica<S> {
                 None => {}
             }
         }
-        self.check_own_past()?;
-        self.wall_s = now.wall_s;
-        self.run_staged(Self::repair_inconsistent_tasks)?;
-        self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
-        let (mut clock, released) =
-            (self.state.counters().clock(), self.state.remote().archived_bounds().bounds.released());
+        check_own_past(&self.staging.state)?;
+        self.staging.wall_s = now.wall_s;
+        self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
+        self.run_staged(|staging, tasks| tasks.future_stamps.update_bounds(staging, now.wall_s))?;
+        let (mut clock, released) = (
+            self.staging.state.counters().clock(),
+            self.staging.state.remote().archived_bounds().bounds.released(),
+        );
         clock.observe(clock.latest.raise_to_released_position(released, now.wall_s));
         let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build(&self.state, stamp, &self.future_stamps)?;
-        Ok(self.run_staged(|replica| {
-            replica.state.observe_stamp(stamp);
-            let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
-            replica.future_stamps.record_commit(now.wall_s, &replica.state);
-            replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
+        let slices = build(&self.staging.state, stamp, &self.tasks.future_stamps)?;
+        Ok(self.run_staged(|staging, tasks| {
+            staging.state.observe_stamp(stamp);
+            let dot = append_entry(staging, stamp, request_id.map(RequestHash::new), &slices)?;
+            tasks.future_stamps.record_commit(now.wall_s, &staging.state);
+            record_request(staging, request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
         })?)
-    }
-
-    /// Appends and shows an entry that follows everything shown so far.
-    pub(super) fn append_entry(
-        &mut self,
-        stamp: Stamp,
-        request_hash: Option<RequestHash>,
-        slices: &[(BoardId, Vec<u8>)],
-    ) -> Result<Dot, StoreError> {
-        self.append_tagged_entry(stamp, request_hash.map(RequestHash::to_header_dot), slices)
-    }
-
-    /// Like [`Replica::append_entry`]. `tags` precede the exemptions.
-    pub(super) fn append_tagged_entry(
-        &mut self,
-        stamp: Stamp,
-        tags: impl IntoIterator<Item = Dot>,
-        slices: &[(BoardId, Vec<u8>)],
-    ) -> Result<Dot, StoreError> {
-        let dot = self.allocate_dot();
-        if dot.sequence == 1 {
-            self.record_lineage(dot.writer)?;
-        }
-        let waiting = self.state.find_waiting_own_dots();
-        let heads = self.state.visibility().dependencies().union(&waiting);
-        let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
-        let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
-        let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
-        let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
-        let entries = [Entry::new(dot, stamp, Some(&header), slices)];
-        self.store.put_entries(&entries)?;
-        self.record(if waiting.is_empty() {
-            VisibilityEvent::Committed(dot)
-        } else {
-            VisibilityEvent::CommittedDetached(dot)
-        })?;
-        self.find_duplicates(&entries)?;
-        Ok(dot)
     }
 }

@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::log::append_entry;
+use super::staging::Staging;
 use crate::duplicates::list_announced_requests;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
@@ -83,7 +85,7 @@ impl<S: Store> Replica<S> {
         if let Some(outcome) = self.find_request(request_id)? {
             return Ok(outcome);
         }
-        self.run_staged(|replica| replica.record_request(Some(request_id), RequestOutcome::Cancelled))?;
+        self.run_staged(|staging, _| record_request(staging, Some(request_id), RequestOutcome::Cancelled))?;
         Ok(RequestOutcome::Cancelled)
     }
 
@@ -94,15 +96,15 @@ impl<S: Store> Replica<S> {
             return Err(ReplicaError::InvalidRequest(message.to_owned()));
         }
         check_limit("request_id length", request_id.len(), MAX_REQUEST_ID_LENGTH)?;
-        Ok(self.run_staged(|replica| {
-            let mut value = replica.store.get_value(Table::Requests, request_id.as_bytes())?;
+        Ok(self.run_staged(|staging, _| {
+            let mut value = staging.store.get_value(Table::Requests, request_id.as_bytes())?;
             // A cancellation is void if the transaction was committed before a restore.
             if value.as_ref().is_none_or(Vec::is_empty) {
                 let key = create_hash_key(RequestHash::new(request_id));
-                value = replica.store.get_value(Table::Requests, &key)?.or(value);
+                value = staging.store.get_value(Table::Requests, &key)?.or(value);
             }
             if value.as_ref().is_none_or(Vec::is_empty)
-                && let Some(id) = replica.find_returned_board(request_id)?
+                && let Some(id) = find_returned_board(staging, request_id)?
             {
                 return Ok(Some(RequestOutcome::BoardCreated { id }));
             }
@@ -110,83 +112,87 @@ impl<S: Store> Replica<S> {
             value.map(|bytes| RequestOutcome::from_bytes(&bytes).map_err(describe_damage)).transpose()
         })?)
     }
+}
 
-    /// Commits an entry without operations on the new `board`, by which a restored device learns `request_id` again.
-    pub(super) fn publish_board_request(
-        &mut self,
-        request_id: &str,
-        board: BoardId,
-    ) -> Result<(), StoreError> {
-        let stamp = self.state.issue_stamp(self.wall_s);
-        self.append_entry(stamp, Some(hash_board_request(request_id)), &[(board, Vec::new())]).map(drop)
+/// Commits an entry without operations on the new `board`, by which a restored device learns `request_id` again.
+pub fn publish_board_request(
+    staging: &mut Staging<impl Store>,
+    request_id: &str,
+    board: BoardId,
+) -> Result<(), StoreError> {
+    let stamp = staging.state.issue_stamp(staging.wall_s);
+    append_entry(staging, stamp, Some(hash_board_request(request_id)), &[(board, Vec::new())]).map(drop)
+}
+
+/// The board that `request_id` created on a disk that was since replaced.
+fn find_returned_board(
+    staging: &Staging<impl Store>,
+    request_id: &str,
+) -> Result<Option<BoardId>, StoreError> {
+    let value = staging.store.get_value(Table::Requests, &create_hash_key(hash_board_request(request_id)))?;
+    let mut board = None;
+    if let Some(Ok(RequestOutcome::Committed { id })) = value.as_deref().map(RequestOutcome::from_bytes) {
+        staging
+            .store
+            .scan_entries(&[id.into()], &mut |entry| board = entry.slices().next().map(|(board, _)| board))?;
     }
+    Ok(board)
+}
 
-    /// The board that `request_id` created on a disk that was since replaced.
-    fn find_returned_board(&self, request_id: &str) -> Result<Option<BoardId>, StoreError> {
-        let value =
-            self.store.get_value(Table::Requests, &create_hash_key(hash_board_request(request_id)))?;
-        let mut board = None;
-        if let Some(Ok(RequestOutcome::Committed { id })) = value.as_deref().map(RequestOutcome::from_bytes) {
-            self.store.scan_entries(&[id.into()], &mut |entry| {
-                board = entry.slices().next().map(|(board, _)| board)
-            })?;
+pub fn record_request(
+    staging: &mut Staging<impl Store>,
+    request_id: Option<&str>,
+    outcome: RequestOutcome,
+) -> Result<(), StoreError> {
+    let Some(request_id) = request_id else { return Ok(()) };
+    staging.store.put_value(Table::Requests, request_id.as_bytes(), Some(&outcome.to_bytes()))
+}
+
+/// Records the requests of those `entries` that this device committed on a disk that was since replaced.
+pub fn index_requests(staging: &mut Staging<impl Store>, entries: &[Entry]) -> Result<(), StoreError> {
+    let device = staging.state.device();
+    for entry in entries.iter().filter(|entry| entry.dot.writer.device() == device) {
+        let own = entry.as_ref().request_hash().map(|hash| (entry.dot, hash));
+        for (id, hash) in list_announced_requests(entry.as_ref()).into_iter().chain(own) {
+            index_request(staging, hash, RequestOutcome::Committed { id })?;
         }
-        Ok(board)
     }
+    Ok(())
+}
 
-    pub(super) fn record_request(
-        &mut self,
-        request_id: Option<&str>,
-        outcome: RequestOutcome,
-    ) -> Result<(), StoreError> {
-        let Some(request_id) = request_id else { return Ok(()) };
-        self.store.put_value(Table::Requests, request_id.as_bytes(), Some(&outcome.to_bytes()))
-    }
-
-    /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
-    pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        let device = self.config.device;
-        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == device) {
-            let own = entry.as_ref().request_hash().map(|hash| (entry.dot, hash));
-            for (id, hash) in list_announced_requests(entry.as_ref()).into_iter().chain(own) {
-                self.index_request(hash, RequestOutcome::Committed { id })?;
-            }
+/// The transactions with a `request_id` whose entries lack its hash, ascending. Release 0.3 has committed those.
+pub fn list_requests_without_hash(
+    staging: &Staging<impl Store>,
+) -> Result<Vec<(Dot, RequestHash)>, StoreError> {
+    let mut hashes = BTreeMap::new();
+    staging.store.scan_table(Table::Requests, &mut |key, value| {
+        if let (Ok(request_id), Ok(RequestOutcome::Committed { id })) =
+            (str::from_utf8(key), RequestOutcome::from_bytes(value))
+        {
+            hashes.insert(id, RequestHash::new(request_id));
         }
-        Ok(())
-    }
-
-    /// The transactions with a `request_id` whose entries lack its hash, ascending. Release 0.3 has committed those.
-    pub(super) fn list_requests_without_hash(&self) -> Result<Vec<(Dot, RequestHash)>, StoreError> {
-        let mut hashes = BTreeMap::new();
-        self.store.scan_table(Table::Requests, &mut |key, value| {
-            if let (Ok(request_id), Ok(RequestOutcome::Committed { id })) =
-                (str::from_utf8(key), RequestOutcome::from_bytes(value))
-            {
-                hashes.insert(id, RequestHash::new(request_id));
-            }
-        })?;
-        let (dots, mut requests) = (DotSet::from_iter(hashes.keys().copied()), Vec::new());
-        self.store.scan_dots(&dots, &mut |entry| {
-            // The placeholder of a written-off entry has no slices.
-            if entry.is_whole() && entry.request_hash().is_none() && entry.slices().next().is_some() {
-                requests.push((entry.dot, hashes[&entry.dot]));
-            }
-        })?;
-        Ok(requests)
-    }
-
-    /// Records the `outcome` of a request of which only the `hash` is known, unless that has one.
-    pub(super) fn index_request(
-        &mut self,
-        hash: RequestHash,
-        outcome: RequestOutcome,
-    ) -> Result<(), StoreError> {
-        let key = create_hash_key(hash);
-        if self.store.get_value(Table::Requests, &key)?.is_none() {
-            self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
+    })?;
+    let (dots, mut requests) = (DotSet::from_iter(hashes.keys().copied()), Vec::new());
+    staging.store.scan_dots(&dots, &mut |entry| {
+        // The placeholder of a written-off entry has no slices.
+        if entry.is_whole() && entry.request_hash().is_none() && entry.slices().next().is_some() {
+            requests.push((entry.dot, hashes[&entry.dot]));
         }
-        Ok(())
+    })?;
+    Ok(requests)
+}
+
+/// Records the `outcome` of a request of which only the `hash` is known, unless that has one.
+pub fn index_request(
+    staging: &mut Staging<impl Store>,
+    hash: RequestHash,
+    outcome: RequestOutcome,
+) -> Result<(), StoreError> {
+    let key = create_hash_key(hash);
+    if staging.store.get_value(Table::Requests, &key)?.is_none() {
+        staging.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
     }
+    Ok(())
 }
 
 fn hash_board_request(request_id: &str) -> RequestHash {

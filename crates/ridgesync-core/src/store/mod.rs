@@ -8,7 +8,7 @@ use crate::{DotRange, DotSet, Entry, EntryRef};
 /// The most ranges of a set that are listed at a time, since a set can have one for each writer.
 const BATCH_RANGE_COUNT: usize = 4_096;
 
-/// A failure of the disk.
+/// A failure to read or write the store.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum StoreError {
@@ -27,6 +27,9 @@ pub enum StoreError {
     /// A commit failed, and so did its revocation. It takes effect if the device restarts before the next commit.
     #[error("storage failed, and the write may take effect after a restart: {0}")]
     OutcomeUnknown(String),
+    /// A flush was refused, since it would store a state that breaks an invariant. The disk is intact.
+    #[error("the staged changes break an invariant: {0}")]
+    InvariantViolated(String),
     /// Any other failure.
     #[error("storage failed: {0}")]
     Io(String),

@@ -7,7 +7,10 @@ use super::SlotKey;
 use crate::causality::select_outside_past;
 use crate::duplicates::{CausalPast, RequestCopy, VoidCreate, find_redirections};
 use crate::items::{Birth, BoardMap, ItemKey, parse_slice, visit_changed_slots};
-use crate::replica::Replica;
+use crate::replica::duplicates::record_notices;
+use crate::replica::staging::Staging;
+use crate::replica::tasks::repair::ImmediateRepair;
+use crate::replica::tasks::replacement::replace_boards;
 use crate::state::State;
 use crate::store::{Store, StoreError, StoreReader};
 use crate::{BoardId, Dot, DotSet, Entry, Notice, Stamp};
@@ -17,7 +20,7 @@ const MAX_SCANNED_COUNT: u32 = 1 << 17;
 
 /// What this run has examined.
 #[derive(Debug, Default)]
-pub(super) struct RedirectionSearch {
+pub struct RedirectionSearch {
     /// The void copies and the notice count from which `creates` derive.
     inputs: (DotSet, usize),
     creates: Vec<VoidCreate>,
@@ -32,65 +35,58 @@ pub(super) struct RedirectionSearch {
 }
 
 impl RedirectionSearch {
-    /// Whether an operation on an item of a void copy may still lack its notice.
-    pub fn is_running(&self) -> bool {
-        self.is_due
-    }
-
-    fn has_birth(&self, key: ItemKey<'_>, is_void: bool) -> bool {
-        self.births.get(key.id).is_some_and(|births| births.contains(&(key.birth, is_void)))
-    }
-}
-
-impl<S: Store> Replica<S> {
     /// Issues the redirections for the slots that have changed, and replaces their boards if it can. Returns whether any is new.
-    pub(super) fn redirect_operations(&mut self) -> Result<bool, StoreError> {
-        self.update_void_creates()?;
-        let (state, search) = (&self.state, &mut self.restoration.redirections);
-        if search.creates.is_empty() {
+    pub fn run_step(
+        &mut self,
+        staging: &mut Staging<impl Store>,
+        repair: &mut ImmediateRepair,
+    ) -> Result<bool, StoreError> {
+        self.update_void_creates(staging)?;
+        let state = &staging.state;
+        if self.creates.is_empty() {
             return Ok(false);
         }
         let (earlier, mut is_due) =
-            (std::mem::replace(&mut search.examined_boards, state.boards().clone()), search.is_due);
-        visit_changed_slots(state.boards(), &earlier, |_, slot| is_due |= search.has_birth(slot.key(), true));
-        search.is_due = is_due;
-        if !is_due || !self.scan_log()? {
+            (std::mem::replace(&mut self.examined_boards, state.boards().clone()), self.is_due);
+        visit_changed_slots(state.boards(), &earlier, |_, slot| is_due |= self.has_birth(slot.key(), true));
+        self.is_due = is_due;
+        if !is_due || !self.scan_log(staging)? {
             return Ok(false);
         }
-        let RedirectionSearch { creates, entries, is_due, .. } = &mut self.restoration.redirections;
+        let Self { creates, entries, is_due, .. } = self;
         *is_due = false;
         entries.sort_by_key(|entry| (entry.stamp, entry.dot));
-        let past = LoggedPast::new(&self.state, &self.store, entries);
+        let past = LoggedPast::new(&staging.state, &staging.store, entries);
         let redirections = find_redirections(creates, entries, &past)?.into_iter();
-        let is_new = self.record_notices(
+        let is_new = record_notices(
+            staging,
             redirections.map(|redirection| Notice::Redirection(Arc::new(redirection))).collect(),
         )?;
-        if is_new && self.replace_boards()? {
-            self.repair_inconsistent_tasks()?;
+        if is_new && replace_boards(staging)? {
+            repair.run_step(staging)?;
         }
         Ok(is_new)
     }
 
     /// Begins the search again if other creates are void.
-    fn update_void_creates(&mut self) -> Result<(), StoreError> {
-        let (void_dots, notice_count) = (self.state.get_void_dots(), self.state.notices().all().len());
-        if void_dots.is_empty() && self.restoration.redirections.creates.is_empty()
-            || (&self.restoration.redirections.inputs.0, self.restoration.redirections.inputs.1)
-                == (void_dots, notice_count)
+    fn update_void_creates(&mut self, staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+        let (void_dots, notice_count) = (staging.state.get_void_dots(), staging.state.notices().all().len());
+        if void_dots.is_empty() && self.creates.is_empty()
+            || (&self.inputs.0, self.inputs.1) == (void_dots, notice_count)
         {
             return Ok(());
         }
-        let (index, mut creates) = (self.state.get_copy_index(), Vec::new());
+        let (index, mut creates) = (staging.state.get_copy_index(), Vec::new());
         for void_dot in void_dots.iter().filter(|dot| index.may_create_other_items(*dot)) {
-            let is_counted = |dot: &Dot| self.state.visible().contains(*dot) && !void_dots.contains(*dot);
+            let is_counted = |dot: &Dot| staging.state.visible().contains(*dot) && !void_dots.contains(*dot);
             let Some(counted_dot) = index.list_lower_copies(void_dot).find(is_counted) else { continue };
             if let (Some(void), Some(counted)) =
-                (self.describe_copy(void_dot)?, self.describe_copy(counted_dot)?)
+                (describe_copy(staging, void_dot)?, describe_copy(staging, counted_dot)?)
             {
                 creates.extend(VoidCreate::list_creates((void_dot, &void), (counted_dot, &counted)));
             }
         }
-        if creates != self.restoration.redirections.creates {
+        if creates != self.creates {
             let mut births = BTreeMap::<_, BTreeSet<_>>::new();
             for create in &creates {
                 let (void, counted) = (create.get_key(), create.get_counted_key());
@@ -99,29 +95,19 @@ impl<S: Store> Replica<S> {
                     .or_default()
                     .extend([(void.birth, true), (counted.birth, false)]);
             }
-            self.restoration.redirections =
-                RedirectionSearch { creates, births, ..RedirectionSearch::default() };
+            *self = Self { creates, births, ..Self::default() };
         }
-        self.restoration.redirections.inputs = (void_dots.clone(), notice_count);
+        self.inputs = (void_dots.clone(), notice_count);
         Ok(())
     }
 
-    /// The copy `dot` as the log has it whole, or else as a notice describes it, which may be without ids.
-    fn describe_copy(&self, dot: Dot) -> Result<Option<RequestCopy>, StoreError> {
-        let mut copy = None;
-        self.store.scan_entries(&[dot.into()], &mut |entry| {
-            copy = entry.is_whole().then(|| RequestCopy::with_all_ids(entry));
-        })?;
-        Ok(copy.or_else(|| self.state.get_copy_index().find_description(dot).cloned()))
-    }
-
     /// Reads further visible entries. Returns whether the search has them all.
-    fn scan_log(&mut self) -> Result<bool, StoreError> {
-        let (state, search) = (&self.state, &mut self.restoration.redirections);
+    fn scan_log(&mut self, staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
+        let state = &staging.state;
         let visible = state.visible().extend(state.visibility().detached_dots());
         let stored =
             if state.role().is_archive() { visible.intersection(state.whole()) } else { visible.to_dots() };
-        let (unscanned, mut entries) = (stored.difference(&search.scanned), Vec::new());
+        let (unscanned, mut entries) = (stored.difference(&self.scanned), Vec::new());
         let dots = match state.role().is_archive() {
             true => unscanned
                 .split_ranges(Dot::default(), MAX_SCANNED_COUNT)
@@ -131,14 +117,23 @@ impl<S: Store> Replica<S> {
                 .collect(),
             false => unscanned.clone(),
         };
-        self.store.scan_dots(&dots, &mut |entry| {
+        staging.store.scan_dots(&dots, &mut |entry| {
             let mut keys = entry.slices().flat_map(|(_, slice)| parse_slice(slice)).map(|other| other.key());
-            let has_birth = keys.any(|key| search.has_birth(key, true) || search.has_birth(key, false));
+            let has_birth = keys.any(|key| self.has_birth(key, true) || self.has_birth(key, false));
             entries.extend(has_birth.then(|| entry.to_entry()));
         })?;
-        search.entries.extend(entries);
-        search.scanned.insert_all(&dots);
+        self.entries.extend(entries);
+        self.scanned.insert_all(&dots);
         Ok(unscanned.is_subset(&dots))
+    }
+
+    /// Whether an operation on an item of a void copy may still lack its notice.
+    pub fn is_running(&self) -> bool {
+        self.is_due
+    }
+
+    fn has_birth(&self, key: ItemKey<'_>, is_void: bool) -> bool {
+        self.births.get(key.id).is_some_and(|births| births.contains(&(key.birth, is_void)))
     }
 }
 
@@ -184,4 +179,13 @@ impl CausalPast for LoggedPast<'_> {
         let is_lost = self.slice_counts.is_none() && self.state.visible().is_subset(self.state.whole());
         Ok(outside.map(|outside| outside.is_empty()).or(is_lost.then_some(true)))
     }
+}
+
+/// The copy `dot` as the log has it whole, or else as a notice describes it, which may be without ids.
+fn describe_copy(staging: &Staging<impl Store>, dot: Dot) -> Result<Option<RequestCopy>, StoreError> {
+    let mut copy = None;
+    staging.store.scan_entries(&[dot.into()], &mut |entry| {
+        copy = entry.is_whole().then(|| RequestCopy::with_all_ids(entry));
+    })?;
+    Ok(copy.or_else(|| staging.state.get_copy_index().find_description(dot).cloned()))
 }

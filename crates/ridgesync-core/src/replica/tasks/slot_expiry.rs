@@ -1,55 +1,67 @@
 //! Expires the values of tasks that were deleted more than the retention period ago.
 
-use super::Replica;
+use crate::replica::log::append_entry;
+use crate::replica::staging::Staging;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, Stamp, Time};
 
 /// An entry ends with the slot that takes it above this many bytes. The next tablet downloads it whole, to take custody.
 const MAX_EXPIRY_LENGTH: usize = 8 << 10;
 
-/// One call of [`Replica::maintain`] reads about this many slots.
+/// One step reads about this many slots.
 const MAX_SCANNED_COUNT: usize = 50_000;
 
 /// Where an archive is in its round over all boards.
 #[derive(Debug, Default)]
-pub(super) struct ExpiryProgress {
+pub struct SlotExpiry {
     next_board: BoardId,
     last_entry: Option<Dot>,
     /// Whether that entry is full, so that more slots are probably old enough.
     has_backlog: bool,
 }
 
-impl<S: Store> Replica<S> {
+impl SlotExpiry {
     /// On an archive, writes at most one entry of expiries, once another device stores the previous one. Returns whether
     /// it had that turn.
-    pub(super) fn expire_some_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        let has_turn = self
-            .expiry
-            .last_entry
-            .is_none_or(|dot| !self.state.custody().collect_unforwarded().contains(dot));
+    pub fn run_step(&mut self, staging: &mut Staging<impl Store>, now: Time) -> Result<bool, StoreError> {
+        let has_turn =
+            self.last_entry.is_none_or(|dot| !staging.state.custody().collect_unforwarded().contains(dot));
         if has_turn {
-            self.write_expiries(now, MAX_SCANNED_COUNT)?;
+            self.write_expiries(staging, now, MAX_SCANNED_COUNT)?;
         }
         Ok(has_turn)
     }
 
-    /// Like [`Replica::expire_some_slots`], without waiting for the next maintenance, if the last entry was full.
-    pub(super) fn expire_backlog(&mut self, now: Time) -> Result<bool, StoreError> {
-        Ok(self.expiry.has_backlog && self.expire_some_slots(now)?)
+    /// Like [`SlotExpiry::run_step`], without waiting for the next maintenance, if the last entry was full.
+    pub fn expire_backlog(
+        &mut self,
+        staging: &mut Staging<impl Store>,
+        now: Time,
+    ) -> Result<bool, StoreError> {
+        Ok(self.has_backlog && self.run_step(staging, now)?)
     }
 
-    /// On an archive, restores every slot that waits for the log, and expires every slot that is old enough.
-    pub(super) fn expire_all_slots(&mut self, now: Time) -> Result<(), StoreError> {
-        self.restore_all_slots(now)?;
-        self.expiry.next_board = BoardId::default();
-        while self.write_expiries(now, usize::MAX)? {}
+    /// On an archive, expires every slot that is old enough.
+    pub fn expire_all_slots(
+        &mut self,
+        staging: &mut Staging<impl Store>,
+        now: Time,
+    ) -> Result<(), StoreError> {
+        self.next_board = BoardId::default();
+        while self.write_expiries(staging, now, usize::MAX)? {}
         Ok(())
     }
 
     /// Continues the round. Returns whether it has boards left.
-    fn write_expiries(&mut self, now: Time, max_scanned_count: usize) -> Result<bool, StoreError> {
-        let (state, horizon_s) = (&self.state, now.wall_s.saturating_sub(self.config.retention_s));
-        self.expiry.has_backlog = false;
+    fn write_expiries(
+        &mut self,
+        staging: &mut Staging<impl Store>,
+        now: Time,
+        max_scanned_count: usize,
+    ) -> Result<bool, StoreError> {
+        let (state, horizon_s) =
+            (&staging.state, now.wall_s.saturating_sub(staging.state.settings().retention_s));
+        self.has_backlog = false;
         // Two archives would each write the same expiries.
         let mut earlier_devices = state.freshness().meetings().range(..state.device());
         if !state.role().is_archive()
@@ -58,7 +70,7 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let (mut slices, mut length, mut scanned_count) = (Vec::new(), 0, 0);
-        let next_board = state.boards().range(self.expiry.next_board..).find_map(|(&board, slots)| {
+        let next_board = state.boards().range(self.next_board..).find_map(|(&board, slots)| {
             if scanned_count >= max_scanned_count {
                 return Some(board);
             }
@@ -76,11 +88,11 @@ impl<S: Store> Replica<S> {
             slices.extend((!slice.is_empty()).then_some((board, slice)));
             (length > MAX_EXPIRY_LENGTH).then_some(board)
         });
-        self.expiry.next_board = next_board.unwrap_or_default();
-        self.expiry.has_backlog = length > MAX_EXPIRY_LENGTH;
+        self.next_board = next_board.unwrap_or_default();
+        self.has_backlog = length > MAX_EXPIRY_LENGTH;
         if !slices.is_empty() {
-            let stamp = self.state.issue_successor();
-            self.expiry.last_entry = Some(self.append_entry(stamp, None, &slices)?);
+            let stamp = staging.state.issue_successor();
+            self.last_entry = Some(append_entry(staging, stamp, None, &slices)?);
         }
         Ok(next_board.is_some())
     }

@@ -16,13 +16,13 @@ use crate::{BoardId, Dot, Stamp};
 type OperationLog = BTreeMap<Vec<u8>, Vec<(BoardId, Stamp, Dot, Vec<u8>)>>;
 
 /// The ids of the items on `board` whose operations [`build_acceptance_repairs`] needs.
-pub(super) fn list_reopened_items(state: &State, board: BoardId) -> Vec<Vec<u8>> {
+pub fn list_reopened_items(state: &State, board: BoardId) -> Vec<Vec<u8>> {
     list_reopened_conflicts(state, board).iter().map(|record| record.get_key().id.to_vec()).collect()
 }
 
 /// A slice on `board` for each open conflict whose writes with later stamps than its acceptance are all in the causal past
 /// of that acceptance.
-pub(super) fn build_acceptance_repairs(
+pub fn build_acceptance_repairs(
     state: &State,
     board: BoardId,
     log: &OperationLog,

@@ -1,0 +1,176 @@
+//! Adds entries to the log and removes them, together with the events and the counts that follow.
+
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
+
+use super::duplicates::{find_duplicates, record_lineage};
+use super::names::learn_board_updates;
+use super::requests::index_requests;
+use super::staging::Staging;
+use crate::entry::{Exemption, RequestHash};
+use crate::state::{LogEvent, RelayEvent, State, VisibilityEvent, create_placeholder};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
+
+/// Removes `dots` from the log and from `whole` and `coverage`.
+pub fn forget_entries(staging: &mut Staging<impl Store>, dots: &DotSet) -> Result<(), StoreError> {
+    if dots.is_empty() {
+        return Ok(());
+    }
+    remove_entries(staging, dots)?;
+    finish_removal(staging)
+}
+
+pub fn sum_foreign_bytes(staging: &Staging<impl Store>, dots: &DotSet) -> Result<u64, StoreError> {
+    let mut byte_count = 0;
+    staging
+        .store
+        .scan_dots(dots, &mut |entry| byte_count += staging.state.budget().count_foreign_bytes(entry))?;
+    Ok(byte_count)
+}
+
+pub fn remove_entries(staging: &mut Staging<impl Store>, dots: &DotSet) -> Result<(), StoreError> {
+    staging.store.remove_dots(dots)?;
+    staging.invalidations.mark_frontier();
+    staging.record(LogEvent::Removed(dots.clone()))
+}
+
+/// Recounts the foreign bytes, and writes a save point, since the journal can refer to removed entries.
+pub fn finish_removal(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    while !staging.state.role().is_archive() {
+        let state = &staging.state;
+        let custody = state.visible().difference(state.archived());
+        let others = state.log().collect_stored_dots().difference(&custody);
+        match sum_foreign_bytes(staging, &custody)
+            .and_then(|bytes| Ok((bytes, sum_foreign_bytes(staging, &others)?)))
+        {
+            Ok((custody_bytes, relay_bytes)) => {
+                staging.record(RelayEvent::ForeignBytesCounted { custody_bytes, relay_bytes })?;
+                break;
+            }
+            Err(StoreError::DamagedEntries(range)) => {
+                remove_entries(staging, &[range].into_iter().collect())?
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    staging.write_save_point()
+}
+
+/// Adds `entries` to the log. A whole entry replaces a trimmed one, and trimmed ones are merged.
+pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>) -> Result<(), StoreError> {
+    replace_written_off(&staging.state, &mut entries);
+    entries.sort_unstable_by_key(|entry| (entry.dot, !entry.as_ref().is_whole()));
+    entries.dedup_by(|later, earlier| {
+        let is_duplicate = later.dot == earlier.dot;
+        if is_duplicate {
+            merge_slices(earlier, later.as_ref());
+        }
+        is_duplicate
+    });
+    let state = &staging.state;
+    let dots = entries.iter().map(|entry| entry.dot).collect::<DotSet>();
+    let new_dots = dots.difference(state.whole());
+    if new_dots != dots {
+        entries.retain(|entry| new_dots.contains(entry.dot));
+    }
+    if entries.is_empty() {
+        return Ok(());
+    }
+    let (mut replaced_bytes, mut has_changed_slice) = (0, false);
+    staging.store.scan_dots(&state.log().coverage().select_dots(&new_dots), &mut |stored| {
+        if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
+            replaced_bytes += state.budget().count_foreign_bytes(stored);
+            merge_slices(&mut entries[index], stored);
+            has_changed_slice |= !has_slices(entries[index].as_ref(), stored);
+        }
+    })?;
+    let added_bytes: u64 =
+        entries.iter().map(|entry| state.budget().count_foreign_bytes(entry.as_ref())).sum();
+    staging.store.put_entries(&entries)?;
+    index_requests(staging, &entries)?;
+    learn_board_updates(staging, &entries)?;
+    staging.state.extend_backlog(&entries);
+    staging.state.record_stored_bytes(&new_dots, added_bytes, replaced_bytes);
+    let whole: DotSet =
+        entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
+    if !whole.is_empty() {
+        staging.record(LogEvent::Stored(whole))?;
+    }
+    // Only one of the two copies was translated. The journal and a prepared step refer to the former slices.
+    if has_changed_slice {
+        staging.invalidations.mark_frontier();
+        staging.write_save_point()?;
+    }
+    find_duplicates(staging, &entries)
+}
+
+/// Appends and shows an entry that follows everything shown so far.
+pub fn append_entry(
+    staging: &mut Staging<impl Store>,
+    stamp: Stamp,
+    request_hash: Option<RequestHash>,
+    slices: &[(BoardId, Vec<u8>)],
+) -> Result<Dot, StoreError> {
+    append_tagged_entry(staging, stamp, request_hash.map(RequestHash::to_header_dot), slices)
+}
+
+/// Like [`append_entry`]. `tags` precede the exemptions.
+pub fn append_tagged_entry(
+    staging: &mut Staging<impl Store>,
+    stamp: Stamp,
+    tags: impl IntoIterator<Item = Dot>,
+    slices: &[(BoardId, Vec<u8>)],
+) -> Result<Dot, StoreError> {
+    let dot = staging.author.allocate_dot(&staging.state);
+    if dot.sequence == 1 {
+        record_lineage(staging, dot.writer)?;
+    }
+    let waiting = staging.state.find_waiting_own_dots();
+    let heads = staging.state.visibility().dependencies().union(&waiting);
+    let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
+    let exemptions = staging.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
+    let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
+    let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
+    let entries = [Entry::new(dot, stamp, Some(&header), slices)];
+    staging.store.put_entries(&entries)?;
+    staging.record(if waiting.is_empty() {
+        VisibilityEvent::Committed(dot)
+    } else {
+        VisibilityEvent::CommittedDetached(dot)
+    })?;
+    find_duplicates(staging, &entries)?;
+    Ok(dot)
+}
+
+/// Replaces each of `entries` that is written off by its placeholder, and adds its reissue.
+pub fn replace_written_off(state: &State, entries: &mut Vec<Entry>) {
+    let write_offs = state.notices().applied_write_offs();
+    let reissued_dots = LazyCell::new(|| state.notices().compute_reissued_dots());
+    let mut index = 0;
+    // A reissue can be written off in turn.
+    while let Some(entry) = entries.get_mut(index).filter(|_| !write_offs.is_empty()) {
+        if write_offs.contains(entry.dot) {
+            let original = std::mem::replace(entry, create_placeholder(entry.dot));
+            entries.extend(reissued_dots.reissue_entry(original.as_ref()));
+        }
+        index += 1;
+    }
+}
+
+/// Whether `entry` has each slice of `other`, byte for byte. Both list them ascending by board.
+fn has_slices(entry: EntryRef<'_>, other: EntryRef<'_>) -> bool {
+    let mut slices = entry.slices();
+    other.slices().all(|slice| slices.any(|own| own == slice))
+}
+
+/// Adds to `entry`, unless it is whole, the slices that only `other` has.
+fn merge_slices(entry: &mut Entry, other: EntryRef<'_>) {
+    if !entry.as_ref().is_whole() {
+        let slices: BTreeMap<BoardId, &[u8]> = other.slices().chain(entry.as_ref().slices()).collect();
+        // A release before 0.6 has trimmed entries without their tags.
+        let tagged =
+            if other.list_tags().next().is_some() && !other.is_whole() { other } else { entry.as_ref() };
+        *entry = tagged.with_slices(slices);
+    }
+}

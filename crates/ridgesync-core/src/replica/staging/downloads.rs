@@ -1,0 +1,116 @@
+//! The responses that sessions are in the middle of, which repairs and joins wait for.
+
+use std::collections::BTreeMap;
+
+use crate::delivery::Download;
+use crate::{DeviceId, Time};
+
+/// A response that has delivered nothing for this long counts as interrupted.
+const DOWNLOAD_TIMEOUT_MS: u64 = 30_000;
+
+#[derive(Debug, Default)]
+pub struct Downloads {
+    /// For each peer, its open response and the monotonic time until which more of that is expected.
+    open: BTreeMap<DeviceId, (Download, u64)>,
+    /// Whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
+    has_caused_repair: bool,
+    /// Whether a step was taken back, and the visible cut has not caught up since. A second one could starve the cut.
+    has_undone_step: bool,
+    /// Whether a response has ended, and the visible cut has not caught up since. Its steps wait for no other response.
+    has_ended_response: bool,
+    /// Whether a peer has served a join, and `Replica::advance` has not run out of work since.
+    has_served_join: bool,
+}
+
+impl Downloads {
+    pub fn record_download(&mut self, peer: DeviceId, download: Download, now: Time) {
+        self.open.retain(|other, (_, deadline_ms)| *other != peer && now.monotonic_ms < *deadline_ms);
+        self.has_caused_repair &= download != Download::Idle;
+        self.has_ended_response |= download == Download::Idle;
+        if download != Download::Idle {
+            self.open.insert(peer, (download, now.monotonic_ms + DOWNLOAD_TIMEOUT_MS));
+        }
+    }
+
+    /// Notes that the boards needed a repair at once.
+    pub fn record_repair(&mut self) {
+        self.has_caused_repair = !self.open.is_empty();
+    }
+
+    /// Whether the visible cut waits until any peer's response ends. Each step before that would repeat repairs that
+    /// are still to arrive (journal/decisions/move-rules.md).
+    pub fn delays_steps(&self, now: Time) -> bool {
+        self.has_caused_repair && !self.has_ended_response && self.is_open(Download::Other, now)
+    }
+
+    /// Notes that the visible cut has every step that it can have.
+    pub fn record_catch_up(&mut self) {
+        (self.has_undone_step, self.has_ended_response) = (false, false);
+    }
+
+    /// Ends that wait, since an entry on the active boards has arrived outside the responses that it is for.
+    pub fn release_steps(&mut self) {
+        self.has_caused_repair = false;
+    }
+
+    /// Whether a step that needs a repair may wait until a response ends.
+    pub fn may_undo_step(&self, now: Time) -> bool {
+        !self.has_undone_step && self.is_open(Download::Other, now) && !self.has_ended_response
+    }
+
+    /// Lets joins go ahead of the open responses, while `has_served_join` is set and until those deliver more.
+    pub fn release_joins(&mut self) {
+        self.has_served_join = true;
+        self.open.values_mut().for_each(|(download, _)| *download = Download::Other);
+    }
+
+    /// Notes that a step which needed a repair was taken back.
+    pub fn record_undone_step(&mut self) {
+        self.record_repair();
+        self.has_undone_step = true;
+    }
+
+    /// Notes that `Replica::advance` has run out of work.
+    pub fn record_idle_step(&mut self) {
+        self.has_served_join = false;
+    }
+
+    pub fn has_served_join(&self) -> bool {
+        self.has_served_join
+    }
+
+    /// The monotonic time after `now` at which an open response times out.
+    pub fn find_deadline_ms(&self, now: Time) -> Option<u64> {
+        let deadlines_ms = self.open.values().map(|(_, deadline_ms)| *deadline_ms);
+        deadlines_ms.filter(|deadline_ms| now.monotonic_ms < *deadline_ms).min()
+    }
+
+    /// Whether a response that is at least as urgent as `download` is still arriving.
+    pub fn is_open(&self, download: Download, now: Time) -> bool {
+        self.open.values().any(|(open, deadline_ms)| *open >= download && now.monotonic_ms < *deadline_ms)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::local::apply_deliveries;
+    use crate::state::{Piece, SnapshotCut, StagingOptions};
+    use crate::{BoardId, Delivery, MemoryStore, Replica, ReplicaConfig};
+
+    #[test]
+    fn a_served_join_is_activated_although_a_catch_up_delivers_more_first() {
+        let (board, now) = (BoardId::new(DeviceId(2), 1), Time::default());
+        let mut replica =
+            Replica::open(ReplicaConfig::new(DeviceId(1), false, 1), MemoryStore::new()).unwrap();
+        replica.change_replica_set(&[board], &[]).unwrap();
+        let piece = Piece { cut_id: SnapshotCut::default().compute_id(), ..Piece::default() };
+        let snapshot =
+            Delivery::Snapshots(SnapshotCut::default(), vec![(board, piece)], StagingOptions::default());
+        let catch_up = Delivery::Download(DeviceId(0), Download::ActiveBoards);
+        apply_deliveries(&mut replica, vec![catch_up.clone(), snapshot], now).unwrap();
+        assert!(!replica.staging.state.active().contains(board));
+        apply_deliveries(&mut replica, vec![Delivery::JoinServed, catch_up], now).unwrap();
+        assert!(replica.staging.state.active().contains(board));
+    }
+}

@@ -1,0 +1,92 @@
+//! Follows the renames and closings of boards, and leaves the closed boards that a tablet does not keep. `state::replica_set`
+//! decides which those are.
+
+use super::due_slots::repair_boards;
+use super::repair::ImmediateRepair;
+use crate::delivery::Download;
+use crate::items::BoardUpdate;
+use crate::replica::names::learn_labels;
+use crate::replica::staging::Staging;
+use crate::state::{Closing, KeepRule, Label, ReplicaSetEvent};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, Time};
+
+/// Updates the labels and the closings of the boards that changed since the last flush.
+pub fn apply_board_updates(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let changed =
+        staging.changes().iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
+    for board in changed.copied().collect::<Vec<_>>() {
+        let Some(slots) = staging.state.boards().get(&board) else { continue };
+        // A state transfer brings updates without their entries.
+        let label = Label::from_board(slots);
+        if !label.updates.is_empty() && !staging.state.replacements().shows_written_off() {
+            learn_labels(staging, [(board, label)])?;
+        }
+        update_closing(staging, board, None)?;
+    }
+    Ok(())
+}
+
+/// Makes the closing of `board` follow its slots, under `new_rule` if that is given.
+pub fn update_closing(
+    staging: &mut Staging<impl Store>,
+    board: BoardId,
+    new_rule: Option<KeepRule>,
+) -> Result<(), StoreError> {
+    let earlier = staging.state.replica_set().closings().get_closing(board);
+    let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
+    if let Some(slots) = staging.state.boards().get(&board) {
+        let was_open = staging.flushed().boards().get(&board).is_some_and(|earlier| !earlier.is_closed());
+        closing = closing.follow_board(slots, was_open);
+    }
+    if closing == earlier { Ok(()) } else { staging.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
+}
+
+/// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a
+/// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether
+/// it left any.
+pub fn leave_closed_boards(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    now: Time,
+) -> Result<bool, StoreError> {
+    if staging.state.role().is_archive() {
+        return Ok(false);
+    }
+    apply_board_updates(staging)?;
+    let state = &staging.state;
+    if state.replica_set().closings().list_leaving_boards().next().is_none()
+        || state.lacks_archived_entries()
+        || !state
+            .replacements()
+            .select_withheld_boards(&state.replica_set().closings().list_leaving_boards().collect())
+            .is_empty()
+        || staging.downloads.is_open(Download::Other, now)
+    {
+        return Ok(false);
+    }
+    // A pinned entry came from an archive, and this device keeps its copy after leaving the board.
+    let confirmed = state.archived().union(state.custody().pinned_dots());
+    let is_confirmed = |board: &BoardId| {
+        state.visibility().board_heads().get(board).is_some_and(|heads| heads.is_subset(&confirmed))
+    };
+    let mut leave: Vec<BoardId> =
+        state.replica_set().closings().list_leaving_boards().filter(is_confirmed).collect();
+    if !leave.is_empty() {
+        staging.store.scan_dots(&state.whole().difference(state.visible()), &mut |entry| {
+            for (board, slice) in entry.slices() {
+                if BoardUpdate::from_slice(slice, entry.stamp)
+                    .is_some_and(|(_, update)| update.closed == Some(false))
+                {
+                    leave.retain(|&other| other != board);
+                }
+            }
+        })?;
+    }
+    if leave.is_empty() {
+        return Ok(false);
+    }
+    let leave = BoardSet::from_iter(leave);
+    repair_boards(staging, repair, &leave)?;
+    staging.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave }).map(|()| true)
+}

@@ -1,0 +1,108 @@
+//! The [bounds](crate::items::stamp_bounds) on the causal past of the next commit: those that peers gave for the archived
+//! entries, and those of the other visible entries, which the log holds whole.
+
+use crate::items::ItemKey;
+use crate::items::stamp_bounds::{BoundedCut, StampBounds};
+use crate::migration::{scan_unrepaired_entries, walk_future_entries};
+use crate::replica::staging::Staging;
+use crate::state::{RemoteEvent, State};
+use crate::store::{Store, StoreError};
+use crate::{DotSet, Stamp};
+
+/// Read only while a stamp is ahead of the clock.
+#[derive(Debug, Default)]
+pub struct FutureStamps {
+    /// The bound for every task, which needs no log. It is the clock's latest stamp, except in a run of own commits.
+    /// Those raise that stamp's counter, but write lower ones.
+    limit: Stamp,
+    /// The dependencies after the last commit. They are unchanged exactly while that run lasts.
+    dependencies: Option<DotSet>,
+    source: BoundsSource,
+}
+
+/// What bounds the stamps of each task below the limit.
+#[derive(Debug, Default)]
+enum BoundsSource {
+    #[default]
+    Unknown,
+    VisibleCut(Box<PastBounds>),
+    /// The other two stand in while a trimmed entry has no bounds, as after an upgrade.
+    FutureEntries(StampBounds),
+    UnrepairedEntries(StampBounds),
+}
+
+#[derive(Debug)]
+struct PastBounds {
+    /// The part of `visible` that does not come from the log.
+    base: BoundedCut,
+    visible: BoundedCut,
+    /// The entries up to this time have no rows in `visible`.
+    wall_s: u64,
+}
+
+impl FutureStamps {
+    /// Extends the bounds to the causal past of a commit at `wall_s`.
+    pub fn update_bounds(&mut self, staging: &Staging<impl Store>, wall_s: u64) -> Result<(), StoreError> {
+        let state = &staging.state;
+        let (latest, archived) = (state.counters().latest_stamp(), state.remote().archived_bounds());
+        if self.dependencies.as_ref() != Some(state.visibility().dependencies()) || latest.seconds() <= wall_s
+        {
+            self.limit = latest;
+        }
+        let known = match std::mem::take(&mut self.source) {
+            BoundsSource::VisibleCut(known) => Some(known),
+            _ => None,
+        };
+        if latest.seconds() <= wall_s || !state.visibility().dependencies().is_subset(state.visible()) {
+            return Ok(());
+        }
+        if !state.visible().difference(&archived.cut).is_subset(state.whole()) {
+            if let Some(bounds) = walk_future_entries(state, &staging.store, wall_s)? {
+                self.source = BoundsSource::FutureEntries(bounds);
+            } else if let Some(bounds) = scan_unrepaired_entries(state, &staging.store)? {
+                self.source = BoundsSource::UnrepairedEntries(bounds);
+            }
+            return Ok(());
+        }
+        // A floor that is ahead applies to all tasks, so a whole log gives lower bounds.
+        let prefers_log =
+            archived.bounds.floor().seconds() > wall_s && state.visible().is_subset(state.whole());
+        let base = if prefers_log { BoundedCut::default() } else { archived.clone() };
+        let known = known.filter(|known| known.base == base && known.wall_s <= wall_s);
+        let mut visible = known.map_or_else(|| base.clone(), |known| known.visible);
+        visible.add_entries(&staging.store, state.visible(), wall_s)?;
+        self.source = BoundsSource::VisibleCut(Box::new(PastBounds { base, visible, wall_s }));
+        Ok(())
+    }
+
+    /// The next commit follows no write to the task `key` that has a greater stamp, and that the task's slot lacks.
+    pub fn get_bound(&self, key: ItemKey<'_>) -> Stamp {
+        let bounds = match &self.source {
+            BoundsSource::VisibleCut(past) => &past.visible.bounds,
+            BoundsSource::FutureEntries(bounds) => bounds,
+            // Earlier releases did not repair a task without a birth in the same step.
+            BoundsSource::UnrepairedEntries(bounds) if !key.birth.is_from_earlier_release() => bounds,
+            _ => return self.limit,
+        };
+        bounds.get_bound(key.id).min(self.limit)
+    }
+
+    /// Notes the commit at `wall_s` that has led to `state`.
+    pub fn record_commit(&mut self, wall_s: u64, state: &State) {
+        let overwritten =
+            self.limit.raise_to_released_position(state.remote().archived_bounds().bounds.released(), wall_s);
+        self.limit = overwritten.max(Stamp::ABOVE_IMPORTS).follow_at(wall_s);
+        self.dependencies = Some(state.visibility().dependencies().clone());
+    }
+}
+
+/// Adds the bounds that a peer has `stated` to those of the archived entries.
+pub fn learn_bounds(staging: &mut Staging<impl Store>, stated: &BoundedCut) -> Result<(), StoreError> {
+    let known = staging.state.remote().archived_bounds();
+    if !known.is_improved_by(stated) {
+        return Ok(());
+    }
+    let BoundedCut { cut, bounds } = known.union(stated);
+    let cut = (cut != **staging.state.archived()).then_some(cut);
+    staging.record(RemoteEvent::BoundsChanged { cut, change: known.bounds.compute_change(&bounds) })
+}
