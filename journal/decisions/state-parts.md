@@ -1,6 +1,6 @@
 # The parts of the state
 
-> `State` became parts with private fields and their own events, so that each invariant has one owner.
+> `State` became parts with private fields and their own events, so that each invariant has one owner. `Replica` became a staging area and ordered tasks.
 
 ## Problem
 
@@ -63,3 +63,30 @@ error hides the next. Marking every field `#[deprecated]` gave the exact span of
 
 The cycles that run through the names which the crate's root exports are invisible in `use crate::module` lines. The test `module_layers` found two that reading had
 missed: `duplicates` and `state` through `Notice`, and `state` and `replica` through `MAX_BOARD_NAME_LENGTH`.
+
+## The replica
+
+Every method of `Replica` could use all its fields. `advance` was one boolean expression without a stated order, and `roll_back` reset 15 fields by hand.
+
+| | Before | After |
+|---|--:|--:|
+| Fields of `Replica` | 26 | 4 |
+| Its methods | 219 | 53 |
+| Of those, public | 46 | 46 |
+| Files with an `impl Replica` | 36 | 12 |
+| Fields and methods of `Staging` | | 9, 17 |
+| Lines of `replica` | 5,717 | 6,360 |
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Jobs without progress | Functions of `Staging` | As its methods, they would only rename the god object. A unit struct for each owns nothing. |
+| The list of tasks | An enum, an array and one `match` | With a trait, every task would get one context with all that any of them needs. Now a signature shows which tasks use `ImmediateRepair`, and that joins use the frontier. |
+| A mutation outdates a task's result | It sets a mark in `Invalidations`, which the task takes. | Passing the tasks to `record` would give every function all tasks again. |
+| The reset | A roll-back constructs new tasks. | With a `reset` for each, a task can forget a field. The one value that must survive is the time of a failed translation. |
+| Forks of the simulator | A passive `Author` | Without any flag, each fork of an archive would write the repairs that the original writes too. |
+
+`Staging` has nine fields, where four were planned. Tasks also allocate dots, wait for downloads, and compare with the flushed state. The functions on it can still
+reach the whole store and state: what became private is each task's progress, the journal record and the changes.
+
+A script did the mechanical part from a table of each method's owner, so it could be run again on others' changes. `fleet campaign --seeds 40` printed the same
+output before and after. The only intended difference is that a flush which breaks an invariant fails with `StoreError::InvariantViolated` instead of `Io`.

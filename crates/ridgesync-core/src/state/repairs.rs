@@ -1,4 +1,4 @@
-//! When this device repairs each due slot. `replica::repair` chooses the times.
+//! When this device repairs each due slot. `replica::tasks::due_slots` chooses the times.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use crate::BoardId;
 pub(crate) struct RepairSchedule {
     /// The wall time for each board and item id.
     deadlines: OrdMap<(BoardId, String), u64>,
-    /// What the next pass of `replica::lost_moves` reads, if one is due.
+    /// What the next pass of `replica::tasks::lost_moves` reads, if one is due.
     move_check_scope: Option<MoveCheckScope>,
 }
 

@@ -1,6 +1,6 @@
 //! Which active boards must be replaced, and why (journal/decisions/board-replacement.md).
 //!
-//! Other modules only mark boards. `replica::replacement` finds a source for each marked board, and `visibility` shows them.
+//! Other modules only mark boards. `replica::tasks::replacement` finds a source for each marked board, and `visibility` shows them.
 
 mod needs;
 mod provisional;
@@ -203,7 +203,7 @@ impl State {
 
     /// Those of `boards` that the log alone gives at `cut`.
     pub fn find_rebuildable_boards(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
-        // `replica::births` rebuilds these, after it has translated the log.
+        // `replica::tasks::births` rebuilds these, after it has translated the log.
         let boards = boards.difference(self.replacements.get_boards(Defect::ProvisionalIds));
         let omitted = cut.difference(self.whole());
         if omitted.is_empty() {
