@@ -46,6 +46,21 @@ that the pattern did not test the cause, and that the campaign's later checks wo
 covering 15 entries of a tablet whose clock was a year ahead. One of that tablet's writes of the field had the second 1831545222, but the bound was 1831545169, so the later writes lost to it.
 The checker reports such a value as Atomic. No transaction was shown in part.
 
+## One full-disk case, four causes
+
+`board_mirror_lacks_space_for_received_data` failed in 4 of 60 runs. The first guess, a change of the reserve, was wrong. Printing each file's length after each step showed that the case has one random input:
+the write-ahead log has 3 to 13 MB when the disk is filled. The tablet gets that space back, so it accepts 107 to 209 photos.
+
+| symptom | cause | fix |
+|---|---|---|
+| A small commit gets `storage_full` (4 of 96 runs) | After a failed checkpoint none ran for 5 s, although space was freed meanwhile. The log took it all, up to 7 MB, and could then never be copied. | On a full disk, a lack of space delays no checkpoint. |
+| The same, if the first maintenance falls there (3 of 44 runs with a pause) | A save point that did not fit left its frames in the log's file, in the space that the checkpoint of the last commit needed. | The file is cut after its last commit, and the checkpoint is repeated. |
+| The last meeting is incomplete (3 of 84 runs) | The reserve was allocated with 6 MiB left, and the board mirror's omitted updates had more. | They are appended before the reserve is allocated. |
+| The same, with 209 photos (1 of 120 runs) | The case was wrong: its 64 MiB then have no space for the rebuilt store. | Its last step enlarges the volume, and requires `is_full` to end. |
+
+The runs of 33 s were no bug: the files, the reserve and 6 MiB exceeded the volume. Measuring the omitted updates was rejected, since the check runs after each commit and would encode them every time.
+`full_tablet_cannot_copy_its_log` and `tablet_ends_full_state_without_space` each failed 4 of 4 runs without the fixes.
+
 ## Failures that were not traced
 
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.

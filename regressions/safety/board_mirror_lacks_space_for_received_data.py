@@ -2,17 +2,15 @@
 0.5.0: a full tablet shows received data whose update does not fit in its board mirror.
 """
 
-import contextlib
-import os
 import shutil
 import time
 
 from support.api import find_active_count
 from support.case import IS_CONTROL, check_condition
-from support.fleet import ApiError, Fleet
+from support.fleet import Fleet
 from support.meetings import complete_join, sync_own_boards
 from support.operations import build_draw, build_large_task, build_supply
-from support.volumes import Volume
+from support.volumes import Volume, commit_until_full
 
 MAX_WAIT_S = 30
 
@@ -27,10 +25,8 @@ for index in range(30):
 complete_join(tablet, mate, board)
 if not IS_CONTROL:
     volume.fill_space()
-    with contextlib.suppress(ApiError):
-        for index in range(1_000):
-            tablet.commit_operations(build_large_task(board, f"photo-{index}", 50_000))
-    os.truncate(filler_path, filler_path.stat().st_size - (256 << 10))
+    commit_until_full(tablet, board, "photo")
+    volume.shrink_filler(256 << 10)
 mate.commit_operations(build_draw(board, 3))
 tablet.sync_with(mate, relay=False)
 tablet.commit_operations(build_draw(board, 1))
@@ -43,9 +39,12 @@ check_condition(
     f"the tablet showed the count {shown_count}, and shows {count} after its rebuild",
 )
 filler_path.unlink(missing_ok=True)
+# The photos take 5 to 10 MB in each file, by the write-ahead log's length at the fill, so 64 MiB may not suffice.
+volume.resize(128)
 deadline = time.monotonic() + MAX_WAIT_S
 while tablet.get_status()["disk"]["is_full"] and time.monotonic() < deadline:
     time.sleep(0.2)
+check_condition(not tablet.get_status()["disk"]["is_full"], f"the disk is still full {MAX_WAIT_S} s after it got space")
 sync_own_boards(tablet, mate)
 count = find_active_count(tablet, board)
 check_condition(count == 36, f"with free space and after a meeting the count is {count}, expected 36")

@@ -5,11 +5,15 @@ Requires unprivileged user namespaces. The process must have only one thread at 
 
 import contextlib
 import ctypes
+import itertools
 import os
 import shutil
 from pathlib import Path
 
-CLONE_NEWNS, CLONE_NEWUSER, MS_BIND = 0x20000, 0x10000000, 0x1000
+from support.fleet import ApiError
+from support.operations import build_large_task
+
+CLONE_NEWNS, CLONE_NEWUSER, MS_BIND, MS_REMOUNT = 0x20000, 0x10000000, 0x1000, 0x20
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -43,6 +47,15 @@ def fill_disk(path, free_bytes):
         os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(path).free - free_bytes)
 
 
+def commit_until_full(node, board, prefix):
+    """Creates tasks of 50 kB, whose ids start with `prefix`, until `node` refuses one for lack of space."""
+    try:
+        for index in itertools.count():
+            node.commit_operations(build_large_task(board, f"{prefix}-{index}", 50_000))
+    except ApiError as error:
+        assert error.code == "storage_full", error
+
+
 class Volume:
     """A new node whose data directory is a tmpfs of `size_mib`, which can be filled."""
 
@@ -60,3 +73,10 @@ class Volume:
 
     def free_space(self):
         (self.path / "filler").unlink()
+
+    def shrink_filler(self, byte_count):
+        os.truncate(self.path / "filler", (self.path / "filler").stat().st_size - byte_count)
+
+    def resize(self, size_mib):
+        result = LIBC.mount(None, os.fsencode(self.path), None, MS_REMOUNT, f"size={size_mib << 20}".encode())
+        assert result == 0, f"remount: {os.strerror(ctypes.get_errno())}"

@@ -54,7 +54,7 @@ impl Storage {
 
     /// Checks, completes and trims the files, and tells the replica its free space. Nothing may be staged.
     pub(crate) fn maintain_files(&mut self) -> Result<(), StoreError> {
-        self.store().restore_reserve();
+        self.restore_reserve();
         self.store().reader().release_memory();
         self.check_database_file()?;
         self.maintain_board_mirror();
@@ -83,7 +83,7 @@ impl Storage {
     /// Looks for space on a full disk, and otherwise runs a deferred checkpoint. Nothing may be staged.
     pub(crate) fn run_idle_unit(&mut self) -> Result<(), StoreError> {
         if self.is_full() {
-            self.store().restore_reserve();
+            self.restore_reserve();
             self.maintain_board_mirror();
             self.save_revocations()?;
             return self.flush();
@@ -113,6 +113,16 @@ impl Storage {
         self.maintain_board_mirror();
         self.sync_board_mirror();
         Ok(())
+    }
+
+    /// The updates that the board mirror has omitted come first. They would otherwise take the space that the reserve
+    /// leaves free, and the next received data would find the disk full.
+    fn restore_reserve(&mut self) {
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        if board_mirror.is_saving_space() && replica.store().has_space_for_reserve() {
+            board_mirror.append_omitted_updates(replica);
+        }
+        replica.store().restore_reserve();
     }
 
     pub(super) fn complete_mirror(&mut self) -> Result<(), StoreError> {

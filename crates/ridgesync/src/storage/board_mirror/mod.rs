@@ -202,6 +202,16 @@ impl BoardMirror {
         (self.content, self.is_saving_space) = (self.open_earlier_content(replica), true);
     }
 
+    pub(super) fn is_saving_space(&self) -> bool {
+        self.is_saving_space
+    }
+
+    /// Ends what [`BoardMirror::remove_full_disk_updates`] has begun, if the updates fit.
+    pub(super) fn append_omitted_updates(&mut self, replica: &Replica<DiskStore>) {
+        self.is_saving_space = false;
+        self.append_update(replica);
+    }
+
     /// Appends the update to the replica's view, if it can.
     fn append_update(&mut self, replica: &Replica<DiskStore>) {
         if let Ok(Some(update)) = self.write_update_start(replica.view(), replica.store()) {

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
-use super::database::{PAGE_SIZE, connect_checkpointer};
+use super::database::{FRAME_LENGTH, LOG_HEADER_LENGTH, PAGE_SIZE, connect_checkpointer};
 use super::error::DiskResult;
 
 /// A commit of this many bytes starts the thread, once `MIN_PENDING_LENGTH` bytes are not copied.
@@ -58,9 +58,15 @@ impl Checkpointer {
     }
 
     /// Follows a commit in place of [`Checkpointer::checkpoint_if_due`], and copies the log whatever its length.
+    ///
+    /// A lack of space causes no delay here. Space can have been freed since, and a log that takes all of it
+    /// can never be copied.
     pub(super) fn run_now(&mut self, connection: &Connection) {
-        self.is_deferred = true;
-        self.run_deferred(connection);
+        self.wait_for_thread();
+        self.is_deferred = false;
+        if !self.is_retry_delayed() || self.get_error() == Some(StoreError::Full) {
+            self.record_result(run_checkpoint(connection));
+        }
     }
 
     pub(super) fn get_error(&self) -> Option<StoreError> {
@@ -74,9 +80,7 @@ impl Checkpointer {
     }
 
     fn schedule_checkpoint(&mut self, connection: &Connection) -> DiskResult<()> {
-        let (frame_count, copied_count): (u32, u32) = connection
-            .prepare_cached("PRAGMA wal_checkpoint(NOOP)")?
-            .query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?;
+        let (frame_count, copied_count) = read_frame_counts(connection)?;
         let previous_length = std::mem::replace(&mut self.log_length, u64::from(frame_count) * PAGE_SIZE);
         let pending_length = u64::from(frame_count.saturating_sub(copied_count)) * PAGE_SIZE;
         let is_large = !(previous_length..previous_length + LARGE_COMMIT_LENGTH).contains(&self.log_length);
@@ -134,6 +138,18 @@ impl Drop for Checkpointer {
     fn drop(&mut self) {
         self.wait_for_thread();
     }
+}
+
+/// The offset in the write-ahead log's file at which its last commit ends.
+pub(super) fn read_committed_log_length(connection: &Connection) -> DiskResult<u64> {
+    let (frame_count, _) = read_frame_counts(connection)?;
+    Ok(LOG_HEADER_LENGTH as u64 + u64::from(frame_count) * FRAME_LENGTH as u64)
+}
+
+/// The numbers of committed frames in the log, and of those among them that the database has.
+fn read_frame_counts(connection: &Connection) -> DiskResult<(u32, u32)> {
+    let mut statement = connection.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;
+    Ok(statement.query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?)
 }
 
 fn run_checkpoint(connection: &Connection) -> DiskResult<()> {

@@ -19,6 +19,11 @@ const APPLICATION_ID: u32 = 0x5264_6773;
 
 pub(super) const PAGE_SIZE: u64 = 4096;
 
+/// The layout of the write-ahead log.
+pub(super) const LOG_HEADER_LENGTH: usize = 32;
+pub(super) const FRAME_HEADER_LENGTH: usize = 24;
+pub(super) const FRAME_LENGTH: usize = FRAME_HEADER_LENGTH + PAGE_SIZE as usize;
+
 /// Fields of the header of a SQLite file.
 const WRITE_VERSION_OFFSET: usize = 18;
 const PAGE_COUNT_OFFSET: usize = 28;

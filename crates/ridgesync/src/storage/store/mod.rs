@@ -262,6 +262,11 @@ impl DiskStore {
         Ok(self.writer.borrow_mut().deallocate_free_pages()?)
     }
 
+    /// Whether [`DiskStore::restore_reserve`] would find enough free space.
+    pub(super) fn has_space_for_reserve(&self) -> bool {
+        self.writer.borrow_mut().has_space_for_reserve()
+    }
+
     /// Takes the reserve again if there is space for it.
     pub(super) fn restore_reserve(&self) {
         self.writer.borrow_mut().grow_reserve();

@@ -45,14 +45,13 @@ impl Reserve {
     /// Like [`Reserve::grow`], but leaves space for the write-ahead log, so that the next write does not
     /// fail and release the reserve again.
     pub(super) fn restore(&mut self, lengths: FileLengths) -> io::Result<()> {
-        let (previous_length, length) = (self.length, compute_length(lengths));
-        if fs4::available_space(&self.path)? < length.saturating_sub(previous_length) + CHECKPOINT_LENGTH {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        // The available space shows neither a file size limit nor a quota, so both are probed.
-        self.check_size_limit(lengths.database + CHECKPOINT_LENGTH)?;
-        self.allocate(length + CHECKPOINT_LENGTH)?;
-        self.truncate(length)
+        if self.can_restore(lengths) { self.grow(lengths) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    /// The available space shows neither a file size limit nor a quota, so both are probed.
+    pub(super) fn can_restore(&mut self, lengths: FileLengths) -> bool {
+        self.has_space(compute_length(lengths).saturating_sub(self.length) + CHECKPOINT_LENGTH)
+            && self.check_size_limit(lengths.database + CHECKPOINT_LENGTH).is_ok()
     }
 
     /// Fails if the process or the file system limits a file to less than `length` bytes.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
-use super::checkpoint::Checkpointer;
+use super::checkpoint::{Checkpointer, read_committed_log_length};
 use super::counter::{CommitCounter, CounterRecord};
 use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
 use super::error::{DiskError, DiskResult, clear_errno, is_commit_recoverable, is_space_error};
@@ -430,11 +430,25 @@ impl StoreWriter {
     pub(super) fn release_reserve(&mut self) -> DiskResult<()> {
         self.is_full = true;
         self.reserve.release()?;
-        match self.truncate_log().map(drop) {
-            // The write-ahead log may still have room for a removal.
+        let result = self.truncate_log().or_else(|error| match error.0 {
+            StoreError::Full => self.remove_uncommitted_frames().and_then(|()| self.truncate_log()),
+            _ => Err(error),
+        });
+        match result.map(drop) {
+            // A removal may still fit in the write-ahead log.
             Err(DiskError(StoreError::Full)) => Ok(()),
             result => result,
         }
+    }
+
+    /// A transaction that did not fit leaves its frames in the write-ahead log, in the space that a checkpoint needs.
+    fn remove_uncommitted_frames(&self) -> DiskResult<()> {
+        let length = read_committed_log_length(&self.connection)?;
+        let file = open_private_file(&self.log_path)?;
+        if file.metadata()?.len() > length {
+            file.set_len(length)?;
+        }
+        Ok(())
     }
 
     pub(super) fn deallocate_free_pages(&mut self) -> DiskResult<()> {
@@ -462,6 +476,10 @@ impl StoreWriter {
             self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get::<_, bool>(0));
         self.connection.busy_timeout(BUSY_TIMEOUT)?;
         Ok(!is_busy?)
+    }
+
+    pub(super) fn has_space_for_reserve(&mut self) -> bool {
+        !self.is_in_memory() && self.get_file_lengths().is_ok_and(|lengths| self.reserve.can_restore(lengths))
     }
 
     pub(super) fn grow_reserve(&mut self) {

@@ -5,13 +5,9 @@ use std::fs::File;
 use std::io::{self, BufReader, ErrorKind, Read, Seek, SeekFrom};
 use std::path::Path;
 
-use crate::storage::store::database::PAGE_SIZE;
+use crate::storage::store::database::{FRAME_HEADER_LENGTH, FRAME_LENGTH, LOG_HEADER_LENGTH, PAGE_SIZE};
 
 pub(super) type Page = [u8; PAGE_SIZE as usize];
-
-const LOG_HEADER_LENGTH: usize = 32;
-const FRAME_HEADER_LENGTH: usize = 24;
-const FRAME_LENGTH: usize = FRAME_HEADER_LENGTH + PAGE_SIZE as usize;
 
 pub(super) struct PageReader<'a> {
     database: &'a File,
