@@ -1,5 +1,5 @@
 """Expected: a tablet that has joined with a retry in its snapshots excludes it, although the archive is gone (A5, G7).
-Open: it waits for a holder's snapshots. It neither fetches the history from the relay nor subtracts the draw.
+Otherwise: it waits for a holder's snapshots, although the relay's log has the board's history.
 """
 
 from support.case import IS_CONTROL, check_condition

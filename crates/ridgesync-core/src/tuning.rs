@@ -44,6 +44,8 @@ pub struct Tuning {
     pub max_urgent_delay_ms: u64,
     /// An idle uplink that is not declared is measured again after this long, and then at growing intervals.
     pub first_probe_interval_ms: u64,
+    /// A live session asks for the history of a marked board at most this often.
+    pub history_retry_ms: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
 }
@@ -68,6 +70,7 @@ impl Default for Tuning {
             translation_retry_s: 600,
             max_urgent_delay_ms: 1_500,
             first_probe_interval_ms: 10_000,
+            history_retry_ms: 60_000,
             max_unsummarized_notice_count: 16,
         }
     }
@@ -100,6 +103,7 @@ impl Tuning {
             translation_retry_s: default.translation_retry_s,
             max_urgent_delay_ms: choose(20, [0, default.max_urgent_delay_ms as usize, 100]) as u64,
             first_probe_interval_ms: default.first_probe_interval_ms,
+            history_retry_ms: default.history_retry_ms,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
         }
     }

@@ -53,10 +53,12 @@ pub const NAMES: Stream = Stream::new(Priority::Relay, 2);
 pub const RENAMES: Stream = Stream::new(Priority::Relay, 3);
 /// The snapshots that replace the requester's defective boards. A sender omits its defective snapshots.
 pub const REPLACING_SNAPSHOTS: Stream = Stream::new(Priority::Relay, 4);
+/// The history of the requester's defective boards, for which the sender has had no snapshots.
+pub const REPLACING_HISTORY: Stream = Stream::new(Priority::Relay, 5);
 /// All other archived entries.
-pub const ARCHIVED: Stream = Stream::new(Priority::Relay, 5);
+pub const ARCHIVED: Stream = Stream::new(Priority::Relay, 6);
 /// The labels that lack a dot or a confirmed first name at the requester.
-pub const UNCONFIRMED_NAMES: Stream = Stream::new(Priority::Relay, 6);
+pub const UNCONFIRMED_NAMES: Stream = Stream::new(Priority::Relay, 7);
 
 impl Stream {
     const fn new(priority: Priority, rank: u8) -> Self {

@@ -1,6 +1,7 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
 mod base_snapshots;
+mod fetched_history;
 mod random_histories;
 mod redirections;
 

@@ -60,6 +60,7 @@ pub fn is_obsolete(open: &OpenStream, state: &State, peer: &Peer) -> bool {
             is_mostly_held(remaining, state.whole(), has_progress)
         }
         _ if !open.has_data => false,
+        Request::Slices(request) => request.scope.intersection(&state.collect_defective_boards()).is_empty(),
         Request::Entries(request) => is_mostly_held(
             remove_received(&inventory.archived.difference(&request.dots)),
             state.whole(),

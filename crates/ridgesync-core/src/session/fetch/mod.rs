@@ -16,6 +16,7 @@ mod receiver;
 mod relay_requests;
 mod replacements;
 mod requests;
+mod slices;
 mod snapshots;
 mod steps;
 mod transfer;
@@ -31,7 +32,7 @@ use self::history_wait::HistoryWait;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
-use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_SNAPSHOTS, URGENT};
+use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_HISTORY, REPLACING_SNAPSHOTS, URGENT};
 use self::needs::{RequestContext, Round, SNAPSHOTS, STREAMS, UNARCHIVED, UNCONFIRMED_NAMES};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
@@ -79,6 +80,8 @@ pub(super) struct Fetch {
     /// The boards whose staged snapshots this session has asked to replace, when it may again, and the interval.
     refreshed_boards: BoardSet,
     refresh_ms: (u64, u64),
+    /// When a live session may repeat its requests for history, and the peer's count of news at the last one.
+    history_retry: Option<(u64, u64)>,
 }
 
 impl Fetch {
@@ -220,6 +223,7 @@ impl Fetch {
         if self.history_wait.poll_timeout(inputs, channel) {
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
         }
+        self.poll_history_retry(inputs, peer, channel);
         let mut requests = Vec::new();
         for index in [URGENT, RELAY, REPLACEMENT] {
             self.start_round(index, inputs, peer, channel);
@@ -248,6 +252,19 @@ impl Fetch {
             self.publish_progress(inputs, peer);
         }
         requests
+    }
+
+    /// Lets the next round ask for history again, if the peer has had news since the last request and that is old enough.
+    fn poll_history_retry(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if let (Some((retry_ms, news_count)), Some(round)) =
+            (self.history_retry, &mut self.rounds[REPLACEMENT])
+            && inputs.config.is_live
+            && news_count != peer.news_count
+            && !channel.wait_until(retry_ms, inputs.now)
+        {
+            (self.history_retry, round.history_boards, round.news_count) =
+                (None, BoardSet::default(), u64::MAX);
+        }
     }
 
     /// Whether the round `index` has nothing open and nothing left to ask for.
@@ -294,7 +311,8 @@ impl Fetch {
                 round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
             }
         }
-        if index == REPLACEMENT && previous.is_some() {
+        if let Some(previous) = previous.filter(|_| index == REPLACEMENT) {
+            round.history_boards = previous.history_boards.intersection(&round.demand.needed_boards);
             // A staged snapshot that cannot be shown is replaced once in a session.
             let complete = state
                 .snapshot_needs()
@@ -455,6 +473,12 @@ impl Fetch {
                 }
                 (stream == CARRIED_SNAPSHOTS).then_some(ProtocolPath::SnapshotsCarried)
             }
+            Request::Slices(request) => {
+                round.history_boards = round.history_boards.union(&request.scope);
+                self.history_retry =
+                    Some((inputs.now.monotonic_ms + inputs.get_tuning().history_retry_ms, peer.news_count));
+                None
+            }
             _ => (stream == REFILL).then_some(ProtocolPath::RefillCarried),
         };
         path.into_iter().for_each(|path| inputs.hub.count_path(path));
@@ -474,7 +498,7 @@ impl Fetch {
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
-                NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS => false,
+                NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS | REPLACING_HISTORY => false,
                 stream if stream.is_urgent() => open.has_lost_transfer(inputs.state),
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
@@ -548,6 +572,9 @@ impl Fetch {
                     .difference(&state.snapshot_needs().list_needed_snapshots());
                 self.refreshed_boards = self.refreshed_boards.difference(&unserved);
             }
+            (Request::Slices(request), _) if is_cancelled || is_continued => {
+                round.history_boards = round.history_boards.difference(&request.scope);
+            }
             (Request::CatchUp(_), Some((_, scope))) if !has_failed && stream != GAPS => {
                 round.served_boards = round.served_boards.union(scope);
             }
@@ -606,7 +633,7 @@ fn find_unserved_dots(ended: &OpenStream, peer: &Peer) -> DotSet {
 
 fn get_round_index(stream: Stream) -> usize {
     match stream {
-        REPLACING_SNAPSHOTS => REPLACEMENT,
+        REPLACING_SNAPSHOTS | REPLACING_HISTORY => REPLACEMENT,
         _ if stream.is_urgent() => URGENT,
         _ => RELAY,
     }

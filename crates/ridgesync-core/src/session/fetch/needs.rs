@@ -19,7 +19,7 @@ pub const REPLACEMENT: usize = 2;
 pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
     &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED, UNCONFIRMED_NAMES],
-    &[REPLACING_SNAPSHOTS],
+    &[REPLACING_SNAPSHOTS, REPLACING_HISTORY],
 ];
 
 /// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the
@@ -45,6 +45,8 @@ pub struct Round {
     pub served_boards: BoardSet,
     /// The scopes of the requests on [`GAPS`].
     pub gap_scopes: Vec<BoardSet>,
+    /// The boards that this round or an earlier one has asked for on [`REPLACING_HISTORY`].
+    pub history_boards: BoardSet,
 }
 
 /// The requests of a round on one stream.

@@ -2,6 +2,7 @@
 
 use super::cancellation::Received;
 use super::labels::remove_incomparable_renames;
+use super::slices::SliceReceiver;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
@@ -49,6 +50,7 @@ enum Receiver {
     Steps(Box<StepReceiver>),
     Transfer(Box<TransferReceiver>),
     Snapshots(Box<SnapshotReceiver>, DeferredPieces),
+    Slices(SliceReceiver),
 }
 
 impl OpenStream {
@@ -89,6 +91,9 @@ impl OpenStream {
     ) -> Result<(), SessionError> {
         if let Response::End { has_more } = response {
             self.deliver_buffered(&mut channel.deliveries);
+            if let (Receiver::Slices(receiver), false) = (&mut self.receiver, has_more) {
+                receiver.finish_run(&mut channel.deliveries);
+            }
             (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
             return Ok(());
         }
@@ -121,7 +126,7 @@ impl OpenStream {
         match &mut self.receiver {
             Receiver::Steps(receiver) => receiver.deliver_entries(deliveries),
             Receiver::Snapshots(receiver, deferred) => receiver.deliver_pieces(deferred, deliveries),
-            Receiver::Transfer(_) | Receiver::None => {}
+            Receiver::Transfer(_) | Receiver::Slices(_) | Receiver::None => {}
         }
     }
 
@@ -177,6 +182,15 @@ impl OpenStream {
                 };
                 let next = SnapshotReceiver::new(run, options, &mut channel.deliveries)?;
                 *receiver = Receiver::Snapshots(Box::new(next), deferred);
+            }
+            (Response::Slices(run), Request::Slices(request), receiver) => {
+                if let Receiver::Slices(previous) = receiver {
+                    previous.finish_run(&mut channel.deliveries);
+                }
+                *receiver = Receiver::Slices(SliceReceiver::new(run, request, state)?);
+            }
+            (Response::StepEntries(frame), _, Receiver::Slices(receiver)) => {
+                receiver.receive_entries(&frame, channel)?
             }
             (Response::Entries(frame), _, Receiver::Steps(receiver)) => {
                 receiver.receive_whole_entries(&frame, channel)?

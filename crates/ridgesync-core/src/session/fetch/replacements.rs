@@ -1,20 +1,50 @@
-//! The request for the snapshots that replace defective boards. `state::replacements` explains those.
+//! The requests for the snapshots, or else the history, that replace defective boards. `state::replacements` explains those.
 
-use super::needs::RequestContext;
+use super::needs::{REPLACING_HISTORY, REPLACING_SNAPSHOTS, RequestContext};
 use super::requests::request_snapshots;
 use crate::DotSet;
 use crate::session::channel::Inputs;
-use crate::session::wire::{Request, Stream};
+use crate::session::wire::{Request, Slices, Stream};
+
+/// The next request on a `stream` of the round of replacements.
+pub fn request_replacements(stream: Stream, context: &RequestContext<'_>) -> Option<Request> {
+    // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
+    if context.open_streams.first().is_some_and(|open| open.is_urgent())
+        || context.inputs.state.needs_rebase()
+    {
+        None
+    } else if stream == REPLACING_HISTORY {
+        request_history(context)
+    } else {
+        request_replacing_snapshots(context)
+    }
+}
+
+/// Asks for the gap of one class of the boards that still lack a source. What several peers cover of it adds up.
+fn request_history(context: &RequestContext<'_>) -> Option<Request> {
+    let RequestContext { inputs: Inputs { state, config, .. }, peer, round, .. } = *context;
+    // An archive that has the history also has the snapshots.
+    if !state.role().is_tablet() || config.is_peer_archive || context.is_open(REPLACING_SNAPSHOTS) {
+        return None;
+    }
+    let mut boards = state.snapshot_needs().collect_boards_without_source().difference(&round.history_boards);
+    // An unverified board is rarely wrong, and a whole fleet can have that mark at once.
+    if context.link.is_uplink() {
+        boards = state.replacements().select_withheld_boards(&boards);
+    }
+    let stored = &peer.inventory.as_ref().filter(|_| !boards.is_empty())?.stored;
+    let candidates = state.visible().intersection(state.archived()).intersection(stored);
+    state.log().partition(&boards).into_iter().find_map(|(scope, covered)| {
+        let dots = candidates.difference(&covered);
+        (!dots.is_empty()).then(|| Request::Slices(Slices { scope: scope.into(), dots: dots.into() }))
+    })
+}
 
 /// Asks for the defective boards that the log can bring from the peer's cut to the visible one.
-pub fn request_replacements(_: Stream, context: &RequestContext<'_>) -> Option<Request> {
+fn request_replacing_snapshots(context: &RequestContext<'_>) -> Option<Request> {
     let RequestContext { inputs: Inputs { state, config, .. }, peer, round, .. } = *context;
     let boards = state.snapshot_needs().collect_defective_copies().difference(&round.snapshot_boards);
-    // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
-    if boards.is_empty()
-        || context.open_streams.first().is_some_and(|open| open.is_urgent())
-        || state.needs_rebase()
-    {
+    if boards.is_empty() {
         return None;
     }
     // An archive is usually ahead of its last inventory, unless it is refilling.

@@ -3,7 +3,7 @@
 use crate::ProtocolPath;
 use crate::session::channel::{Channel, Inputs};
 use crate::session::hub::TurnKind;
-use crate::session::streams::{Priority, REPLACING_SNAPSHOTS, Stream};
+use crate::session::streams::{Priority, REPLACING_HISTORY, REPLACING_SNAPSHOTS, Stream};
 
 /// A session that may have lost its turn to another checks this often.
 pub const TURN_CHECK_INTERVAL_MS: u64 = 1_000;
@@ -11,7 +11,7 @@ pub const TURN_CHECK_INTERVAL_MS: u64 = 1_000;
 /// The turn that a request on `stream` needs.
 pub fn get_turn_kind(stream: Stream) -> TurnKind {
     match stream.get_priority() {
-        _ if stream == REPLACING_SNAPSHOTS => TurnKind::Replacement,
+        _ if matches!(stream, REPLACING_SNAPSHOTS | REPLACING_HISTORY) => TurnKind::Replacement,
         Priority::Alert | Priority::Active => TurnKind::Active,
         Priority::Join => TurnKind::Join,
         Priority::Undelivered => TurnKind::Undelivered,

@@ -10,6 +10,7 @@ mod reply;
 mod scheduler;
 mod shared_transfer;
 mod short_chains;
+mod slices;
 mod snapshots;
 mod source;
 mod steps;

@@ -8,6 +8,7 @@ use super::entries::{EntrySource, select_latest_entries};
 use super::repairs::{claim_early_share, find_owed_repairs};
 use super::shared_transfer::Membership;
 use super::short_chains::list_short_chains;
+use super::slices::SliceSource;
 use super::snapshots::{SnapshotSource, remove_cached_piece};
 use super::source::Source;
 use super::transfer::read_entries;
@@ -326,6 +327,7 @@ impl Reply {
                 // A byte limit can end a response of relay data early.
                 self.dots = if stream.is_urgent() { dots } else { DotSet::new() };
             }
+            Request::Slices(request) => self.source = Some(Box::new(SliceSource::new(state, request))),
             Request::Renames(boards) => {
                 self.queue_responses(encode_renames(state, boards), SentCounts::default())
             }

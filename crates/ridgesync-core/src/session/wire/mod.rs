@@ -317,6 +317,15 @@ pub(super) enum Request {
     Names(Option<SetRef<BoardSet>>),
     /// Asks for the labels of those of these boards that have been renamed.
     Renames(SetRef<BoardSet>),
+    /// Asks for those of these slices that the peer covers.
+    Slices(Slices),
+}
+
+/// The slices that the entries `dots` have on `scope`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Slices {
+    pub scope: SetRef<BoardSet>,
+    pub dots: SetRef<DotSet>,
 }
 
 /// Asks for the slices on `scope`, from the cut `from` to the largest cut that the peer covers.
@@ -404,7 +413,7 @@ pub(super) enum Response {
     BoardHeads(Vec<(Option<crate::state::Label>, Vec<u8>)>),
     /// Whole entries that imply no coverage.
     Entries(Frame),
-    /// Entries of a step in stamp order, whole or trimmed.
+    /// Entries of a step in stamp order, whole or trimmed, or those of a run of slices in dot order.
     StepEntries(Frame),
     Step(Step),
     /// The next slots of a state transfer or of snapshots.
@@ -419,6 +428,8 @@ pub(super) enum Response {
     },
     /// Opens an upload whose encoder names the receiver's slots by hashes.
     SlotHashes,
+    /// Opens a run with all of these slices, in bulk frames. The next run ends it, or an `End` without `has_more`.
+    Slices(Slices),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -574,6 +585,7 @@ impl Request {
                 visitor.visit_cut(&mut request.held_cut);
             }
             Self::Entries(request) => visitor.visit_dots(&mut request.dots),
+            Self::Slices(slices) => slices.visit_sets(visitor),
             Self::Renames(boards) => visitor.visit_boards(boards),
             Self::Names(boards) => boards.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
         }
@@ -610,12 +622,20 @@ impl Response {
                 visitor.visit_dots(&mut run.write_offs);
                 visitor.visit_boards(&mut run.boards);
             }
+            Self::Slices(slices) => slices.visit_sets(visitor),
             Self::Step(step) => {
                 visitor.visit_cut(&mut step.archived);
                 visitor.visit_cut(&mut step.cut);
             }
             _ => {}
         }
+    }
+}
+
+impl Slices {
+    fn visit_sets(&mut self, visitor: &mut impl SetVisitor) {
+        visitor.visit_boards(&mut self.scope);
+        visitor.visit_dots(&mut self.dots);
     }
 }
 

@@ -216,6 +216,8 @@ fn list_messages() -> Vec<Message> {
             restart_count: 2,
             earlier: Some((3, bytes())),
         }),
+        request(Request::Slices(Slices { scope: refer(1), dots: refer(2) })),
+        respond(Response::Slices(Slices { scope: refer(1), dots: refer(2) })),
     ]
 }
 

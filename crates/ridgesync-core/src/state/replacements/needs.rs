@@ -1,6 +1,6 @@
 //! The snapshots that a device requests or carries in place of defective boards and snapshots.
 
-use super::BoardSource;
+use super::{BoardSource, Defect};
 use crate::state::snapshots::SnapshotNeeds;
 use crate::{BoardId, BoardSet};
 
@@ -59,6 +59,16 @@ impl SnapshotNeeds<'_> {
         }
         let sources = self.choose_snapshots(&staged, self.state.visible()).into_iter();
         sources.filter(|(_, source)| *source == BoardSource::Staged).map(|(board, _)| board).collect()
+    }
+
+    /// The defective boards that have no ready snapshot, and that their slices would replace. Provisional ids need the whole
+    /// entries of all boards.
+    pub fn collect_boards_without_source(&self) -> BoardSet {
+        let provisional = self.state.replacements.get_boards(Defect::ProvisionalIds);
+        self.state
+            .collect_defective_boards()
+            .difference(provisional)
+            .difference(&self.find_ready_replacements())
     }
 
     /// The defective boards of which relays should bring snapshots: a few, if this tablet meets no archive and needs no others.

@@ -1,0 +1,35 @@
+"""A tablet whose later data directory returns, after an earlier one has repeated its request."""
+
+from collections.abc import Callable
+
+from support.case import check_condition
+from support.clocks import set_persistent_clocks
+from support.meetings import complete_meeting
+from support.operations import build_draw, build_set, build_supply
+from support.restored_tablet import RestoredTablet, read_status_and_count
+
+
+def check_returned_directory(
+    replace_directory: Callable[[str, str], None], return_directory: Callable[[str], None]
+) -> None:
+    """Checks that the first commit counts. Both functions get the data directory, and the first also a backup."""
+    scenario = RestoredTablet()
+    tablet, board = scenario.tablet, scenario.boards[0]
+    tablet.commit_operations(build_supply(board))
+    complete_meeting(tablet, scenario.archive)
+    request = [build_draw(board, 3), build_set(board, "task", status="started")]
+    backup = tablet.create_backup()
+    tablet.commit_operations(*request, request_id="request")
+    complete_meeting(tablet, scenario.mate)
+    scenario.mate.commit_operations(build_set(board, "task", status="done"))
+    tablet.kill()
+    replace_directory(tablet.directory, backup)
+    tablet.start()
+    set_persistent_clocks(scenario.fleet, 600)
+    tablet.commit_operations(*request, request_id="request")
+    complete_meeting(tablet, scenario.archive, relay=False)
+    tablet.kill()
+    return_directory(tablet.directory)
+    tablet.start()
+    shown = read_status_and_count(scenario)
+    check_condition(shown == ("done", 37), f"the status and the count are {shown}, expected ('done', 37)")
