@@ -2,7 +2,7 @@
 
 use super::State;
 use crate::alerts::Thread;
-use crate::{BoardSet, Scope};
+use crate::{BoardId, BoardSet, Scope};
 
 impl State {
     /// The boards whose alerts this device needs for itself, or as a gateway for its tablets.
@@ -16,6 +16,19 @@ impl State {
     /// The boards whose alerts its users see.
     pub fn get_listed_alert_scope(&self) -> Scope {
         self.get_own_alert_scope().difference(&Scope::Only(self.hidden().clone()))
+    }
+
+    /// Whether this device has sent or acknowledged the alert.
+    pub fn is_alert_seen(&self, thread: &Thread) -> bool {
+        thread.id().sender() == self.device || thread.find_record(Some(self.device)).is_some()
+    }
+
+    /// Whether an alert on `board` waits for this device's acknowledgement.
+    pub fn has_unacknowledged_alert(&self, board: BoardId) -> bool {
+        let is_on_board =
+            |thread: &Thread| thread.content().is_some_and(|content| content.boards.contains(board));
+        !self.hidden().contains(board)
+            && self.alerts().list_threads(0).any(|thread| is_on_board(thread) && !self.is_alert_seen(thread))
     }
 
     /// `scope` is a result of [`State::get_listed_alert_scope`].

@@ -50,12 +50,9 @@ impl View {
     /// this device has sent or acknowledged.
     pub fn find_alerts(&self, is_unacknowledged: bool, limit: usize) -> (Vec<AlertInfo>, usize) {
         let (state, scope) = (&self.0, self.0.get_listed_alert_scope());
-        let is_seen = |thread: &Thread| {
-            thread.id().sender() == state.device() || thread.find_record(Some(state.device())).is_some()
-        };
         let threads = state.alerts().list_threads(0);
         let threads = sort_threads(threads.filter(|thread| {
-            state.is_alert_listed(thread, &scope) && !(is_unacknowledged && is_seen(thread))
+            state.is_alert_listed(thread, &scope) && !(is_unacknowledged && state.is_alert_seen(thread))
         }));
         let latest = &threads[threads.len().saturating_sub(limit)..];
         (latest.iter().filter_map(|thread| self.describe_alert(thread)).collect(), threads.len())

@@ -383,7 +383,7 @@ fn a_very_slow_link_stays_busy_with_a_catch_up_a_join_and_an_upload() {
     fill_board(&mut network.fleet, TABLET, 'A', 100);
     network.complete_meetings();
     let duration_ms = network.fleet.now.monotonic_ms;
-    // The upload's first window assumes 20 kB/s, and delays the acknowledgements of the download once.
+    // The upload's first window delays the acknowledgements of the download once.
     assert!(duration_ms < 115_000, "95 s of data took {duration_ms} ms");
 }
 

@@ -111,6 +111,7 @@ pub(super) async fn list_alerts(
 pub(super) async fn acknowledge_alert(
     State(node): State<Node>,
     PathId(id): PathId<AlertId>,
+    _: JsonBody<Empty>,
 ) -> ApiResult<Json<Empty>> {
     node.acknowledge_alert(id).await?;
     Ok(Json(Empty {}))

@@ -13,7 +13,9 @@ fn malformed_bodies_and_unknown_keys_are_refused_by_every_endpoint() {
     let device = fleet.start_device("tablet");
     let nested = format!(r#"{{"ops":{}"#, "[".repeat(100_000));
     for request_line in list_operations().iter().filter(|line| !line.starts_with("GET")) {
-        let request_line = &request_line.replace("{board}", "0000000000000001");
+        let request_line = &request_line
+            .replace("{board}", "0000000000000001")
+            .replace("alerts/{id}", "alerts/000000000000000001");
         for body in ["{", "[]", r#"["name"]"#, "null", "{} {}", &nested] {
             device.send(request_line, body).assert_error(400, "invalid_request", "");
         }

@@ -43,8 +43,8 @@ pub fn update_closing(
 }
 
 /// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a
-/// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether
-/// it left any.
+/// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. It keeps a board
+/// with an unacknowledged alert, which would otherwise not be listed. Returns whether it left any.
 pub fn leave_closed_boards(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
@@ -72,6 +72,7 @@ pub fn leave_closed_boards(
     };
     let mut leave: Vec<BoardId> =
         state.replica_set().closings().list_leaving_boards().filter(is_confirmed).collect();
+    leave.retain(|&board| !state.has_unacknowledged_alert(board));
     if !leave.is_empty() {
         staging.store.scan_dots(&state.whole().difference(state.visible()), &mut |entry| {
             for (board, slice) in entry.slices() {

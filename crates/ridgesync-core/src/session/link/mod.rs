@@ -248,6 +248,7 @@ impl Link {
     }
 
     pub fn record_received(&mut self, length: usize, now_ms: u64) {
+        self.window.record_received(length as u64, now_ms.saturating_sub(self.last_received_ms));
         self.received_bytes += length as u64;
         self.last_received_ms = now_ms;
     }

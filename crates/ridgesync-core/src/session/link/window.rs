@@ -28,6 +28,14 @@ const INITIAL_LOCAL_WINDOW_BYTES: u64 = 64 << 10;
 const INITIAL_URGENT_WINDOW_BYTES: u64 = 40_000;
 const INITIAL_CATCH_UP_WINDOW_BYTES: u64 = 60_000;
 
+/// If data has arrived for `MIN_RECEIVING_MS` below this rate, the first urgent window is the minimum. The usual one would
+/// delay the acknowledgements of that data for longer than its window lasts.
+const MAX_SLOW_BYTES_PER_S: u64 = 8_000;
+const MIN_RECEIVING_MS: u64 = 10_000;
+
+/// A longer gap between two reads is a pause of the peer.
+const MAX_RECEIVING_GAP_MS: u64 = 3_000;
+
 #[derive(Debug)]
 pub struct Window {
     /// The window of relay data.
@@ -36,6 +44,9 @@ pub struct Window {
     catch_up_window_bytes: u64,
     /// The sum of the acknowledged bytes of all samples.
     sampled_bytes: u64,
+    /// The bytes that have arrived without a pause, and their time.
+    received_bytes: u64,
+    receiving_ms: u64,
     /// The times and values of the recent delivery rates that no later one exceeds, in bytes per second.
     peak_rates: VecDeque<(u64, u64)>,
 }
@@ -58,13 +69,27 @@ impl Window {
             urgent_window_bytes: INITIAL_URGENT_WINDOW_BYTES,
             catch_up_window_bytes: INITIAL_CATCH_UP_WINDOW_BYTES,
             sampled_bytes: 0,
+            received_bytes: 0,
+            receiving_ms: 0,
             peak_rates: VecDeque::new(),
         }
     }
 
     pub fn get_urgent_window_bytes(&self, is_uplink: bool) -> u64 {
         let min_bytes = if is_uplink { 2 * MIN_WINDOW_BYTES } else { INITIAL_LOCAL_WINDOW_BYTES };
-        self.urgent_window_bytes.clamp(min_bytes.max(self.window_bytes), MAX_WINDOW_BYTES)
+        let is_slow = self.sampled_bytes < INITIAL_URGENT_WINDOW_BYTES
+            && self.receiving_ms >= MIN_RECEIVING_MS
+            && self.received_bytes * 1_000 < MAX_SLOW_BYTES_PER_S * self.receiving_ms;
+        let window_bytes = if is_slow { 0 } else { self.urgent_window_bytes };
+        window_bytes.clamp(min_bytes.max(self.window_bytes), MAX_WINDOW_BYTES)
+    }
+
+    /// `byte_count` bytes have arrived, `gap_ms` after the previous ones.
+    pub fn record_received(&mut self, byte_count: u64, gap_ms: u64) {
+        (self.received_bytes, self.receiving_ms) = match gap_ms <= MAX_RECEIVING_GAP_MS {
+            true => (self.received_bytes + byte_count, self.receiving_ms + gap_ms),
+            false => (0, 0),
+        };
     }
 
     pub fn get_catch_up_window_bytes(&self, is_uplink: bool) -> u64 {
