@@ -89,9 +89,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [session-streams](decisions/session-streams.md) | Prioritized streams, and the components of a session. |
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
+| [shift-change-benchmark](decisions/shift-change-benchmark.md) | Many tablets at once on one machine: live peers, packet links over TUN devices, and what the printed bound means. |
 | [simulator-model](decisions/simulator-model.md) | The simulator's model |
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
-| [state-parts](decisions/state-parts.md) | `State` became parts with private fields and their own events, so that each invariant has one owner. |
+| [state-parts](decisions/state-parts.md) | `State` became parts with private fields and their own events, so that each invariant has one owner. `Replica` became a staging area and ordered tasks. |
 | [state-transfer-codec](decisions/state-transfer-codec.md) | The codec of state transfers, and its floor. |
 | [state-transfer](decisions/state-transfer.md) | One staged transfer for catch-ups and joins. |
 | [storage-ownership](decisions/storage-ownership.md) | The `Storage` type, and why faults are injected below it instead of through a trait. |
