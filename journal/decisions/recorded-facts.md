@@ -49,7 +49,8 @@ Without the repetition of logged marks, one of the two fleets in `upgraded_archi
 A move is not reported if the winner's author had it in the causal past: its conflict is closed. The pass keeps each task's moves in memory, and searches the
 dependencies only for a board with two arrivals whose departure was not stated. Its time and memory on a large archive are not measured.
 
-**Left,** by reasoning: a late departure of an old release that follows a marked move and loses itself does not retract that mark. All devices then list both moves.
+A late departure of an old release can follow a marked move and lose itself. All devices then listed both moves (`late_released_departure_keeps_mark`), so the same pass now retracts that mark on each board that has it.
+My first case passed without the fix: an author that still stores the board has applied the departure before the mark, and retracts it itself.
 
 ## The other facts
 

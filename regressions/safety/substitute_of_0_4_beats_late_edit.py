@@ -40,5 +40,5 @@ upgrade_nodes(archive, editor, late)
 sync_through(archive, late, editor)
 expected = {"priority": "high", "note": "Two dogs"}
 for node in (archive, late):
-    fields = node.read_items(destination)["task"]["fields"]
+    fields = node.read_items(source)["task"]["fields"]
     check_condition(fields == expected, f"{node.name} shows {fields}, expected {expected}")

@@ -1,7 +1,7 @@
 //! Lost versions: the values and location keys of a task that only a move or a repair has brought into the log. The entry that
 //! wrote them is written off, so boards that showed them would show a part of its transaction.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use super::expiry::FINAL_DELETE_FIELD;
@@ -22,6 +22,8 @@ enum Write<'a> {
     Departure(BoardId),
     /// The value is `None` if it is absent.
     Field(&'a [u8], Option<ValueRef<'a>>),
+    /// Any write of a client in the second of the stamp.
+    Any,
 }
 
 type Version<'a> = (Stamp, Write<'a>);
@@ -33,15 +35,31 @@ pub(crate) struct VersionSearch<'a> {
     hasher: foldhash::quality::FixedState,
     /// Of each version and the id of its task. Translation can change the birth. All tasks of an archive must fit in memory.
     hashes: HashSet<u64>,
+    /// The hashes of the departures among them, by that of the same departure with the stamp of an unknown move.
+    departures: HashMap<u64, Vec<u64>>,
 }
 
 impl<'a> VersionSearch<'a> {
     /// `earlier` must have no lost version.
     pub fn new(boards: &'a BoardMap, earlier: &'a BoardMap) -> Self {
-        let mut search = Self { boards, earlier, hasher: Default::default(), hashes: HashSet::default() };
-        let mut hashes = HashSet::default();
-        search.visit_new_versions(|_, key, version| _ = hashes.insert(search.hash_version(key.id, version)));
-        search.hashes = hashes;
+        let mut search = Self {
+            boards,
+            earlier,
+            hasher: Default::default(),
+            hashes: HashSet::default(),
+            departures: HashMap::default(),
+        };
+        let (mut hashes, mut departures) = (HashSet::default(), HashMap::<_, Vec<_>>::default());
+        search.visit_new_versions(|_, key, _, original| {
+            let hash = search.hash_version(key.id, original);
+            if hashes.insert(hash) && matches!(original.1, Write::Departure(_)) {
+                departures
+                    .entry(search.hash_version(key.id, (Stamp::MAX, original.1)))
+                    .or_default()
+                    .push(hash);
+            }
+        });
+        (search.hashes, search.departures) = (hashes, departures);
         search
     }
 
@@ -56,7 +74,16 @@ impl<'a> VersionSearch<'a> {
                 let logged = LoggedOperation::new(board, entry.stamp, operation);
                 for version in list_originals(&logged).chain(list_copies(&logged).filter(|_| includes_copies))
                 {
-                    self.hashes.remove(&self.hash_version(logged.operation.item, version));
+                    let hash = self.hash_version(logged.operation.item, version);
+                    self.hashes.remove(&hash);
+                    // A departure that names no move can have ended any.
+                    if version.0 == Stamp::MAX {
+                        self.departures
+                            .remove(&hash)
+                            .iter()
+                            .flatten()
+                            .for_each(|hash| _ = self.hashes.remove(hash));
+                    }
                 }
             }
         }
@@ -64,9 +91,9 @@ impl<'a> VersionSearch<'a> {
 
     /// Calls `visit` with the stamp of each remaining version, and the board and the key of a slot of its task.
     pub fn visit_remaining(&self, mut visit: impl FnMut(BoardId, ItemKey<'_>, Stamp)) {
-        self.visit_new_versions(|board, key, version| {
-            if self.hashes.contains(&self.hash_version(key.id, version)) {
-                visit(board, key, version.0);
+        self.visit_new_versions(|board, key, stamp, original| {
+            if self.hashes.contains(&self.hash_version(key.id, original)) {
+                visit(board, key, stamp);
             }
         });
     }
@@ -75,7 +102,8 @@ impl<'a> VersionSearch<'a> {
         std::hash::BuildHasher::hash_one(&self.hasher, (id, version))
     }
 
-    fn visit_new_versions(&self, mut visit: impl FnMut(BoardId, ItemKey<'_>, Version<'_>)) {
+    /// Calls `visit` with a board and the key of a task, the stamp of a new version, and the original that the log must have.
+    fn visit_new_versions(&self, mut visit: impl FnMut(BoardId, ItemKey<'_>, Stamp, Version<'_>)) {
         visit_changed_slots(self.boards, self.earlier, |board, slot| {
             let key = slot.key();
             let Some(birth_board) = key.birth.board().filter(|_| !key.birth.is_untranslated()) else {
@@ -85,7 +113,12 @@ impl<'a> VersionSearch<'a> {
                 .map(|boards| RepairScope::new(boards, [birth_board, board].into_iter(), key));
             // Only an archive writes at second 0, to create an item again or to exceed a stamp by the least amount.
             let is_new = |version: &Version<'_>| version.0.wall_s() > 0 && !earlier.has_version(*version);
-            current.list_effective_versions().filter(is_new).for_each(|version| visit(board, key, version));
+            // An expiry of release 0.4, and its reversal, write values and keys at or just above the stamps of clients.
+            let has_expired =
+                current.slots().iter().any(|(_, slot)| slot.content.find_final_delete().is_some());
+            for version @ (stamp, _) in current.list_effective_versions().filter(is_new) {
+                visit(board, key, stamp, if has_expired { widen_to_second(stamp) } else { version });
+            }
         });
     }
 }
@@ -140,9 +173,15 @@ fn list_originals<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Vers
         let field = version.field;
         [None, Some(field.value)].map(|value| (field.stamp, Write::Field(field.name, value)))
     });
-    let facts = logged.operation.facts.filter(|_| logged.operation.is_departure());
-    let departure = facts.map(|facts| (facts.ended_move, Write::Departure(logged.board)));
-    location.map(|(stamp, board)| (stamp, Write::Location(board))).into_iter().chain(departure).chain(fields)
+    let ended_move = logged.operation.facts.map_or(Stamp::MAX, |facts| facts.ended_move);
+    let departure = logged.operation.is_departure().then_some((ended_move, Write::Departure(logged.board)));
+    let second = (!effect.is_maintenance() || is_write_back(logged)).then(|| widen_to_second(logged.stamp));
+    let location = location.map(|(stamp, board)| (stamp, Write::Location(board)));
+    [location, departure, second].into_iter().flatten().chain(fields)
+}
+
+fn widen_to_second<'a>(stamp: Stamp) -> Version<'a> {
+    (Stamp::from_seconds(stamp.seconds()), Write::Any)
 }
 
 /// The versions that `logged` lists, with or without their values.
@@ -156,5 +195,6 @@ fn list_copies<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version
     let fields = effect.content().into_iter().flat_map(|content| content.registers(BoardId::default()));
     let fields = fields
         .flat_map(|field| [None, field.value].map(|value| (field.stamp, Write::Field(field.name, value))));
-    keys.into_iter().map(|(stamp, board)| (stamp, Write::Location(board))).chain(fields)
+    let versions = keys.into_iter().map(|(stamp, board)| (stamp, Write::Location(board))).chain(fields);
+    versions.flat_map(|version| [version, widen_to_second(version.0)])
 }

@@ -126,7 +126,7 @@ pub(crate) fn may_have_unmarked_substitute(slot: &Slot, earlier: Option<&Slot>) 
 }
 
 /// The name of the field that `logged` removes, if an archive of release 0.4 has written it for a written-off value. It is
-/// an update whose stamp directly follows one that `log` lists as absent.
+/// an update whose stamp directly follows one that `log` lists as absent. Once that is excluded as a lost version, it is listed with 0.
 fn find_unmarked_substitute<'a>(
     logged: &LoggedOperation<'a>,
     log: &[LoggedOperation<'_>],
@@ -135,10 +135,10 @@ fn find_unmarked_substitute<'a>(
     let [Field { name, value: ValueRef::Null }] = fields[..] else { return None };
     // A client's operation has a time only in a request, or in an entry whose stamp is ahead of that time.
     logged.operation.time.filter(|time| !logged.has_request && time.wall_s >= logged.entry.1.seconds())?;
-    let lost = (name, logged.stamp.predecessor());
+    let lost = [(name, logged.stamp.predecessor()), (name, Stamp::ZERO)];
     let mut contents = log.iter().filter_map(|other| other.operation.effect.content());
     let is_listed =
-        contents.any(|content| content.absent.iter().any(|field| (field.name, field.stamp) == lost));
+        contents.any(|content| content.absent.iter().any(|field| lost.contains(&(field.name, field.stamp))));
     let is_write_back = log.iter().any(|other| {
         other.has_request
             && other.stamp == logged.stamp.predecessor()

@@ -4,7 +4,7 @@ use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::items::{SliceOperation, list_current_conflicts, parse_slice};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{Delivery, DeviceId, Dot, Download, EntryRef, Tuning};
+use ridgesync_core::{Delivery, DeviceId, Dot, Download, EntryRef, Notice, SignedNotice, Tuning, WriterId};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -341,6 +341,45 @@ fn an_archive_decides_from_its_log_whether_a_released_departure_ends_a_return() 
         for device in [0, 1, 3] {
             let conflict_count = list_current_conflicts(fleet.replicas[device].view().boards(), third).len();
             assert_eq!(conflict_count, usize::from(is_concurrent), "device {device}");
+        }
+    }
+}
+
+#[test]
+fn an_archive_retracts_the_mark_of_a_move_that_a_late_released_departure_has_ended() {
+    for (has_facts, has_write_off) in [(true, false), (false, false), (false, true)] {
+        let mut fleet = Fleet::new(&["*", "ABCD", "ABCD", "AC"]);
+        let [source, stopover, winning, losing] = ['A', 'B', 'C', 'D'].map(|name| fleet.boards[&name]);
+        let build_move = |board, to| json!([{"op": "move", "board": board, "item": "task", "to": to}]);
+        fleet.commit(1, json!([{"op": "create", "board": source, "item": "task"}]));
+        if has_write_off {
+            let range = Dot::new(WriterId::new(DeviceId(9), 1), 1).into();
+            let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
+            apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Notices(vec![notice])], fleet.now)
+                .unwrap();
+        }
+        fleet.meet_all();
+        fleet.commit(1, build_move(source, stopover));
+        fleet.run_meeting(1, 0, false);
+        let departure = fleet.commit(1, build_move(stopover, losing));
+        fleet.now.wall_s += 60;
+        fleet.commit(2, build_move(source, winning));
+        fleet.run_meeting(2, 0, false);
+        match has_facts {
+            true => fleet.copy_entry(departure, 1, 0),
+            false => upload_without_facts(&mut fleet, departure, 1),
+        }
+        [2, 3, 2, 3].into_iter().for_each(|device| _ = fleet.run_meeting(device, 0, false));
+        for device in [0, 2, 3] {
+            let view = fleet.replicas[device].view();
+            let slot = view.boards()[&winning].get_slot(b"task").unwrap().parse();
+            let marked = Vec::from_iter(slot.lost_moves.list_marks().map(|(board, _)| board));
+            let context = format!("device {device}, has_facts {has_facts}, has_write_off {has_write_off}");
+            assert_eq!(
+                (marked, view.notices().count()),
+                (vec![losing], usize::from(has_write_off)),
+                "{context}"
+            );
         }
     }
 }

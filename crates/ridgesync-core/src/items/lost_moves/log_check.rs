@@ -148,6 +148,38 @@ impl LoggedMoves {
         self.list_slots(boards).filter_map(build_repetition).collect()
     }
 
+    /// For each slot with the mark of a move that a departure has ended without naming it, an operation that retracts the mark.
+    /// The result is ascending by key.
+    pub(crate) fn build_retractions(
+        &self,
+        boards: &BoardMap,
+        ancestry: &mut Ancestry<'_>,
+    ) -> Result<Vec<Correction>, StoreError> {
+        let mut corrections = Vec::new();
+        for (task, moves, slot) in self.list_slots(boards) {
+            let Some(winner) = slot.location() else { continue };
+            let mut keys: SmallVec<[Location; 2]> = smallvec![Location::new(winner.board, winner.stamp)];
+            for other in task
+                .iter()
+                .filter(|other| slot.lost_moves.list_marks().any(|(board, _)| board == other.board))
+            {
+                let destination =
+                    boards.get(&other.board).and_then(|state| state.get_slot_by_key(slot.key()));
+                if let Some(destination) =
+                    destination.map(Slot::parse).filter(|other| other.has_winner(winner))
+                    && let Some(retraction) = other.find_retraction(&destination, ancestry)?
+                {
+                    keys.push(retraction.to_key(winner.board.is_some()));
+                }
+            }
+            if keys.len() > 1 {
+                keys.sort_unstable_by_key(|key| key.board);
+                corrections.push(build_correction(moves.board, &slot, keys, None));
+            }
+        }
+        Ok(corrections)
+    }
+
     /// Each recorded slot that `boards` has, after the moves of its task on all boards and on its own.
     fn list_slots<'a>(
         &'a self,
@@ -189,6 +221,21 @@ impl BoardMoves {
             None => false,
         };
         Ok((!is_closed).then_some(stamp))
+    }
+
+    /// The retraction of the last move to the board, if a departure has ended it, and `slot` has left that undecided.
+    fn find_retraction(
+        &self,
+        slot: &SlotData<'_>,
+        ancestry: &mut Ancestry<'_>,
+    ) -> Result<Option<Verdict>, StoreError> {
+        let is_undecided = |(stamp, _): &(Stamp, _)| *stamp <= slot.lost_moves.undecided_through;
+        let Some((stamp, entry)) = self.last_move.filter(is_undecided) else { return Ok(None) };
+        let retraction = Verdict { board: self.board, stamp, is_retracted: true };
+        let is_due = !slot.is_located(self.board)
+            && slot.lost_moves.find_verdict(self.board) < Some(retraction)
+            && self.is_move_ended((stamp, entry), slot.tallies.slice_count, ancestry)?;
+        Ok(is_due.then_some(retraction))
     }
 
     /// Whether a departure has ended the move in with `stamp`. The slot has applied `slice_count` slices.

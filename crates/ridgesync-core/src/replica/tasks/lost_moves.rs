@@ -3,6 +3,7 @@
 
 use super::repair::ImmediateRepair;
 use super::restoration::is_log_complete;
+use super::restoration::lost_versions::exclude_released_lost_versions;
 use crate::causality::Ancestry;
 use crate::items::{LoggedMoves, collect_slices, parse_slice};
 use crate::replica::staging::Staging;
@@ -61,6 +62,11 @@ impl MoveCheck {
             self.pass = None;
             return Ok(false);
         }
+        // Moves are judged without the versions that an earlier release has copied from written-off entries.
+        if matches!(scope, MoveCheckScope::AllTasks) && self.pass.is_none() {
+            exclude_released_lost_versions(staging, repair)?;
+        }
+        let state = &staging.state;
         let omitted = state.replacements().excluded_dots().union(state.notices().applied_write_offs());
         let mut check = self.pass.take().filter(|check| check.omitted == omitted).unwrap_or_else(|| {
             let moves = match scope {
@@ -78,7 +84,9 @@ impl MoveCheck {
         let mut ancestry = Ancestry::new(&staging.store, &get_reissue);
         // A slot retracts a mark unless it knows that the move has lost, so that comes first.
         let corrections = check.moves.build_lost_move_corrections(state.boards(), &mut ancestry)?;
+        let retractions = check.moves.build_retractions(state.boards(), &mut ancestry)?;
         append_corrections(staging, repair, &corrections, now)?;
+        append_corrections(staging, repair, &retractions, now)?;
         append_corrections(
             staging,
             repair,

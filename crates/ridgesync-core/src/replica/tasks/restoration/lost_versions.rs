@@ -15,14 +15,38 @@ use crate::state::{BoardSource, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, DotSet, Notice};
 
+/// The versions that a search examines.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SearchScope {
+    /// Those that no flushed state has had.
+    Staged,
+    All,
+}
+
 /// Reports the lost versions, and replaces the boards that have them. Returns whether there were any.
 pub fn exclude_lost_versions(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
 ) -> Result<bool, StoreError> {
+    exclude_versions(staging, repair, SearchScope::Staged)
+}
+
+/// Like [`exclude_lost_versions`], for boards that a release before 0.6 has flushed without a search.
+pub fn exclude_released_lost_versions(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+) -> Result<bool, StoreError> {
+    exclude_versions(staging, repair, SearchScope::All)
+}
+
+fn exclude_versions(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    scope: SearchScope,
+) -> Result<bool, StoreError> {
     let mut has_excluded = false;
     // The version that a lost one has overwritten can be lost too.
-    while let Some(notice) = find_lost_versions(staging)?
+    while let Some(notice) = find_lost_versions(staging, scope)?
         && record_notices(staging, [notice].into())?
     {
         replace_boards(staging)?;
@@ -33,8 +57,11 @@ pub fn exclude_lost_versions(
     Ok(has_excluded)
 }
 
-/// The notice about the lost versions that the boards have gained since the last flush.
-fn find_lost_versions(staging: &Staging<impl Store>) -> Result<Option<Notice>, StoreError> {
+/// The notice about the lost versions in `scope`.
+fn find_lost_versions(
+    staging: &Staging<impl Store>,
+    scope: SearchScope,
+) -> Result<Option<Notice>, StoreError> {
     let (state, flushed) = (&staging.state, staging.flushed());
     if state.notices().applied_write_offs().is_empty()
         || !staging.writes_repairs()
@@ -44,7 +71,8 @@ fn find_lost_versions(staging: &Staging<impl Store>) -> Result<Option<Notice>, S
     }
     let new_write_offs =
         state.notices().applied_write_offs().difference(flushed.notices().applied_write_offs());
-    let is_searched = (flushed.notices().applied_write_offs().is_empty() || can_find_originals(flushed))
+    let is_searched = scope == SearchScope::Staged
+        && (flushed.notices().applied_write_offs().is_empty() || can_find_originals(flushed))
         && new_write_offs.intersection(flushed.visible()).is_empty();
     let (no_boards, no_dots) = (BoardMap::default(), DotSet::new());
     let (earlier, earlier_cut) =
