@@ -80,24 +80,49 @@ model allowed that. Without the allowance, 18 of about 1,700 seeds failed: moves
 
 - **The notice has a dot that no entry has, void in every cut.** My first design used the copying entry's dot, which can also be a void copy. The second used an empty entry of the archive, but a step could end between the copy and that entry.
 - **The search keeps no state.** Each flushed state has been searched, so only the versions gained since then count, and nearly all have their original in the new entries. Otherwise it reads the whole log, as the rebuild then does.
-  Only fleets with a write-off pay for it. That cost was not measured.
-- **A retraction is a copy too.** In seed 18724, a tablet that still showed the lost move retracted the mark of the move before it, which then stayed unlisted. Its original is the departure that names that move.
+  Only fleets with a write-off pay for it.
+- **A retraction is a copy too.** In seed 18724, a tablet that still showed the lost move retracted the mark of the move before it, which then stayed unlisted. Its original is the departure that names that move, or one of an earlier release, which names none.
 - **A wrong report heals itself.** The original stays in its slot, and a repair carries it again. So the search does not wait for other missing entries.
 - **A task whose create is lost keeps none of its values,** also if a move has carried them. A task that was only edited never had them.
-- **An upgrade does not search.** A half transaction that 0.5.0 already shows stays, until an archive is rebuilt or refilled: users have worked with that state.
 
 Five regression cases and two tests had expected the task on the destination of the written-off move. Substitutes remain for a field that only the lost entry had set, and for logs with gaps.
 
-### What no rule on today's slots can close
+### The search after an upgrade
+
+Earlier releases kept such copies, so a device with a whole log searches all versions once, before its [check of their moves](recorded-facts.md#marks-of-earlier-releases). That check is
+already durable and waits for a complete log, so the search needs no state. Later edits stay in both cases (`upgrade_keeps_copy_of_written_off_*`): they follow a task that returns to its source.
+
+On an archive of 0.5.0 with 2 million items and 907,824 entries, it took 32 s: 19 s to hash the versions, and 13 s to read the log. Resident memory rose from 565 to 637 MB. That is one run of the development
+build at a load of 60 on 32 cores, with the search forced, and it found nothing. Commits wait meanwhile. A find repeats both parts at least once, and rebuilds the task's boards; I did not measure that.
+
+I expected this to be one line. I then forced the search in all 150 cases with an upgrade, also without a write-off, and found two faults:
+
+- **False reports in four cases.** An expiry of 0.4.0 and its reversal write tombstones and keys that no client wrote, at or just above a client's stamp. A task with the mark of such an expiry is now compared only by second.
+- **A late edit lost to a tombstone of 0.4.0.** An archive recognized that substitute by the lost stamp in a repair, which the exclusion now sets to 0. It accepts either.
+
+### The limit of this format
 
 A tablet that has not heard of the write-off can still copy a version. If a rebased tablet receives that entry before any archive, it shows the version until the report
 (`unarchived_move_shows_written_off_value`). The author removes it from its own entries at its rebase, since its new snapshots lack the version.
 
-The receiver cannot. Let A store X and Z, and P store Y and Z. Both have joined by snapshots after the lost entry T, and P has rebased. A moves a task from X to Z, and meets only P from then on.
+The receiver cannot. Let A store X and Z, with X from a snapshot, and P store Y and Z. In one second, T and S each set a value of one of two tasks on X, and T also writes on Y. A restored archive lacks both. T is written off,
+and the author of S is only offline. P rebases, and A moves the first task to Z.
 
-1. In one history, T has written on Y and has set the task's value. Atomic forbids P to show that value.
-2. In another, T has written only on Y, and a saved entry has set the value in the same second. Saved requires P to show it, since a chain of meetings exists.
+1. If T has set that task's value, Atomic forbids P to show it.
+2. If S has, Saved requires P to show the move, since A and P meet.
 
-A slot has stamps but no dots, and a write-off has a dot but no stamp, since nobody has T. With equal cuts, and a later entry as the head of X, A and P thus have the same data in both histories, and any rule breaks one promise. Holding the move back breaks Saved, for every
-move of every tablet that has not heard of the write-off. A dot in each version would tell the two apart for new writes. It changes slots, slices and every codec model, and was neither built nor measured.
-So this is an open bug, and no proof that every design has it.
+A slot has stamps but no dots, and a write-off has a dot but no stamp. The stores of A, P and the archive are equal in both histories, byte for byte
+(`the_stores_of_a_mover_its_mate_and_the_archive_do_not_tell_a_written_off_value_from_a_saved_one`). So any rule on them breaks one promise.
+
+| Option | Result |
+|---|---|
+| The archive gives P the interval of the lost stamp, and the surviving versions in it | Refuted by that test: the archive lacks S too, as is usual after a restore. A writer's first entry also has no lower bound. |
+| A move names the dots of its values, or of the recent ones | Refuted by that test: A has no dots. |
+| P holds back each move and repair until it is archived, unless its author has tagged it with the same write-offs | Built for steps, on the branch `attempt/hold-unchecked-copies`. It costs nothing without a write-off, P did not show the value, and 43 cases of write-offs still passed. **But it breaks Saved:** after 10 days of daily meetings with A and the archive, P still lacked A's next addition on Z. Joins, rebases and entries that were archived before the notice would need further waits. |
+| As above, but P checks a move whose source it stores | Not built. In a 48-hour catch-up, 4,314 of 6,930 arrivals (62%) come from other boards, and would still wait. The check alone would narrow the limit, but cannot tell a written-off value from one that a written-off repair had only carried. |
+| A dot in each version | Not built, only estimated, with `codec_accounts` on that branch. It tells the histories apart for writes from 0.6.0 on. In the first, P would list the task as pending, since neither tablet has its earlier value. |
+| **P shows the move, until the archive's report** | Kept. |
+
+The dots would add about 19,500 bytes to a catch-up of 155,700, or 12% (the mean of eight tablets): 12,500 for the writers of 18,400 entries under an adaptive model by board, and 6,900 for their sequence numbers.
+That leaves out 1,900 stamps from other boards, uploads and joins, and any gain in the stamps' model. Every fleet would pay it, and slots, slices and all their codec models would change.
+It is the one known way to close this limit.

@@ -1,8 +1,12 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
-use ridgesync_core::items::{BoardUpdate, Conflict, Value};
+use ridgesync_core::items::{
+    BoardUpdate, Conflict, Content, Effect, SliceOperation, StampedField, Value, ValueRef,
+};
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
+use ridgesync_core::{
+    Delivery, DeviceId, Dot, Entry, MissingTransactions, Notice, SignedNotice, TransactionState, WriterId,
+};
 
 use serde_json::json;
 
@@ -594,4 +598,92 @@ fn a_move_that_only_a_written_off_one_had_followed_is_listed_as_lost() {
         let conflicts = fleet.replicas[device].view().list_conflicts(fleet.boards[&'Z']).unwrap();
         assert!(matches!(conflicts[..], [Conflict::SupersededMove { to, .. }] if to == y), "{conflicts:?}");
     }
+}
+
+const MATE: usize = 3;
+const OTHER_AUTHOR: usize = 4;
+
+/// In one second, two tablets each set `crew` of one of `items` on X. The archive loses both entries, and writes off the first, which
+/// also adds 1 to Y. The mate on Y and Z rebases. The tablet has X from a snapshot, lacks the notice, and moves `task` to Z.
+fn move_after_write_off(items: [&str; 2]) -> Fleet {
+    let mut fleet = Fleet::new(&["XY", "Z", "*", "YZ", "X"]);
+    let [x, y] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    let build_write = |op, item, crew| json!({"op": op, "board": x, "item": item, "fields": {"crew": crew}});
+    fleet.commit(AUTHOR, json!([build_write("create", "other", 7), build_write("create", "task", 7)]));
+    [AUTHOR, OTHER_AUTHOR].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.pass_time(60);
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let add = json!({"op": "add", "board": y, "item": "supply", "counter": "count", "delta": 1});
+    let lost = fleet.commit(AUTHOR, json!([build_write("set", items[0], 8), add]));
+    fleet.commit(OTHER_AUTHOR, json!([build_write("set", items[1], 8)]));
+    fleet.change_replica_set(TABLET, "X", "");
+    for device in [AUTHOR, OTHER_AUTHOR, TABLET, MATE] {
+        fleet.run_meeting(device, ARCHIVE, false);
+    }
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(MATE, ARCHIVE, false);
+    assert_eq!((fleet.get_count(MATE, 'Y'), fleet.get_status(MATE).needs_snapshots), (Some(0), false));
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    fleet
+}
+
+#[test]
+fn the_stores_of_a_mover_its_mate_and_the_archive_do_not_tell_a_written_off_value_from_a_saved_one() {
+    let fleets = [["task", "other"], ["other", "task"]].map(move_after_write_off);
+    for device in [TABLET, MATE, ARCHIVE] {
+        let [left, right] = fleets.each_ref().map(|fleet| format!("{:?}", fleet.replicas[device].store()));
+        assert!(left == right, "the stores of device {device} differ");
+    }
+}
+
+#[test]
+fn a_mate_that_has_rebased_shows_the_saved_edits_of_a_tablet_that_lacks_the_write_off() {
+    let mut fleet = move_after_write_off(["other", "task"]);
+    fleet.add(TABLET, "Z");
+    for _ in 0..10 {
+        fleet.run_meeting(TABLET, MATE, true);
+        fleet.run_meeting(MATE, ARCHIVE, true);
+        fleet.pass_day();
+    }
+    assert_eq!((list_copies(&fleet, MATE), fleet.get_count(MATE, 'Z')), (json!({"Z": {"crew": 8}}), Some(1)));
+}
+
+#[test]
+fn a_mate_shows_a_moved_value_after_the_search_of_an_archive_only_if_it_is_saved() {
+    for (items, expected_crew) in [(["task", "other"], 7), (["other", "task"], 8)] {
+        let mut fleet = move_after_write_off(items);
+        fleet.run_meeting(TABLET, MATE, true);
+        [OTHER_AUTHOR, MATE].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
+        assert_eq!(list_copies(&fleet, MATE), json!({"Z": {"crew": expected_crew}}), "items {items:?}");
+    }
+}
+
+#[test]
+fn the_tombstones_of_an_expiry_by_release_0_4_are_no_lost_versions() {
+    let (mut fleet, lost) = lose_transaction(&[]);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    let board = fleet.boards[&'X'];
+    fleet.commit(ARCHIVE, json!([{"op": "create", "board": board, "item": "task", "fields": {"crew": 7}}]));
+    let deleted = fleet.commit(ARCHIVE, json!([{"op": "delete", "board": board, "item": "task"}]));
+    let view = fleet.replicas[ARCHIVE].view();
+    let slot = view.boards()[&board].slots().find(|slot| slot.id() == "task").unwrap().parse();
+    let stamp = slot.location().unwrap().stamp;
+    let fields =
+        ["\0final_delete", "crew"].map(|name| StampedField::new(name.as_bytes(), stamp, ValueRef::Null));
+    let content =
+        Content { created: slot.content.created, fields: fields.into_iter().collect(), ..Content::default() };
+    let (effect, mut slice) = (Effect::Repair { content, locations: Default::default() }, Vec::new());
+    let (item, birth, incarnation) = (slot.id, slot.birth, slot.incarnation);
+    SliceOperation { item, birth, incarnation, stated_count: None, time: None, facts: None, effect }
+        .write(&mut slice);
+    let dot = Dot::new(WriterId::new(DeviceId(9), 1), 1);
+    let expiry = Entry::new(dot, stamp.successor(), Some(&[deleted]), [(board, &slice[..])]);
+    apply_deliveries(&mut fleet.replicas[ARCHIVE], vec![Delivery::Entries(vec![expiry])], fleet.now).unwrap();
+    let view = fleet.replicas[ARCHIVE].view();
+    let slot = view.boards()[&board].slots().find(|slot| slot.id() == "task").unwrap().parse();
+    let tombstone_count = slot.content.fields.iter().filter(|field| field.value == ValueRef::Null).count();
+    assert_eq!((tombstone_count, view.notices().count()), (2, 1));
 }
