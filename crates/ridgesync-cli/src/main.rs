@@ -24,8 +24,8 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    alert, board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, status,
-    sync, transaction, watch,
+    alert, board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, peer,
+    status, sync, transaction, watch,
 };
 use crate::interchange::{export, import};
 
@@ -66,6 +66,8 @@ enum Command {
     Alert(WithClient<alert::AlertArguments>),
     /// Exchange changes with another device once
     Sync(WithClient<sync::SyncArguments>),
+    /// List, add and remove the peers that the node keeps dialing, and redial them after a network change
+    Peer(WithClient<peer::PeerArguments>),
     /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
     Status(WithClient<status::StatusArguments>),
     /// List and accept superseded moves, counts below zero and other outcomes of concurrent edits
@@ -130,6 +132,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
         Command::Alert(arguments) => arguments.run(alert::run_alert_command),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
+        Command::Peer(arguments) => arguments.run(peer::run_peer_command),
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),
         Command::History(arguments) => arguments.run(history::print_history),

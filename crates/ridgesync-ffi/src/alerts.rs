@@ -1,11 +1,11 @@
 //! Blocking wrappers for alerts.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ridgesync_core::{AlertId, AlertInfo, BoardId};
 use tokio::sync::Mutex;
 
+use crate::cancellation::Cancellation;
 use crate::node::Node;
 use crate::types::RidgesyncError;
 
@@ -75,11 +75,15 @@ pub struct AlertSubscription {
 impl AlertSubscription {
     /// Waits for the next new or changed alert, and returns null after `timeout_ms`. Fails with `shutting_down` after
     /// the node has shut down.
-    pub fn wait_for_alert(&self, timeout_ms: u64) -> Result<Option<AlertInfo>, RidgesyncError> {
-        let result = self.node.runtime.block_on(async {
-            let receive_alert = async { self.subscription.lock().await.next_alert().await };
-            tokio::time::timeout(Duration::from_millis(timeout_ms), receive_alert).await
-        });
-        Ok(result.ok().map(|alert| alert.ok_or(ridgesync::Error::ShutDown)).transpose()?)
+    #[uniffi::method(default(cancellation = None))]
+    pub fn wait_for_alert(
+        &self,
+        timeout_ms: u64,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<Option<AlertInfo>, RidgesyncError> {
+        let receive_alert = async {
+            Ok(self.subscription.lock().await.next_alert().await.ok_or(ridgesync::Error::ShutDown)?)
+        };
+        self.node.wait_for_event(receive_alert, timeout_ms, cancellation)
     }
 }

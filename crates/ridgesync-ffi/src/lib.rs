@@ -3,8 +3,11 @@
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 
 mod alerts;
+mod cancellation;
 mod live_query;
+mod logging;
 mod node;
+mod peers;
 mod query;
 mod records;
 mod types;
@@ -12,7 +15,9 @@ mod types;
 use std::path::Path;
 
 pub use alerts::AlertSubscription;
+pub use cancellation::Cancellation;
 pub use live_query::*;
+pub use logging::{LogLevel, LogRecord, Logger, set_logger};
 pub use node::{Node, Subscription};
 pub use query::*;
 pub use records::*;

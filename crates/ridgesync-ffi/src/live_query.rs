@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use ridgesync::query::{self, Operand, Operator};
-use ridgesync_core::items::{ItemKind, PendingTask, Value};
+use ridgesync_core::items::{ItemKind, ItemTags, PendingTask, Value};
 use ridgesync_core::{BoardId, Cursor};
 use tokio::sync::Mutex;
 
+use crate::cancellation::Cancellation;
 use crate::node::Node;
 use crate::types::RidgesyncError;
 
@@ -60,6 +60,9 @@ pub struct Query {
     /// Keeps only this many first rows, from 1 to 10,000.
     #[uniffi(default = None)]
     pub limit: Option<u32>,
+    /// Adds `tags` to each row.
+    #[uniffi(default = false)]
+    pub include_tags: bool,
 }
 
 /// An item on a board.
@@ -75,6 +78,9 @@ pub struct Row {
     pub fields: BTreeMap<String, Value>,
     /// By name. Empty for a task.
     pub counters: BTreeMap<String, i64>,
+    /// With `include_tags`.
+    #[uniffi(default = None)]
+    pub tags: Option<ItemTags>,
 }
 
 /// One item in two results.
@@ -97,6 +103,9 @@ pub struct PendingRow {
     pub item: String,
     /// Its known values, and what it waits for.
     pub task: PendingTask,
+    /// With `include_tags`.
+    #[uniffi(default = None)]
+    pub tags: Option<ItemTags>,
 }
 
 /// The result of a query in one view.
@@ -151,6 +160,7 @@ pub struct FollowedQuery {
 #[derive(uniffi::Object)]
 pub struct LiveQuery {
     live_query: Mutex<query::LiveQuery>,
+    converter: RowConverter,
     node: Arc<Node>,
 }
 
@@ -158,19 +168,25 @@ pub struct LiveQuery {
 impl Node {
     /// Returns the items that `query` selects on all its boards, from one view.
     pub fn find_rows(&self, query: Query) -> Result<QueryResult, RidgesyncError> {
-        Ok(query::find_rows(&self.node.view(), &query.into())?.into())
+        let converter = RowConverter { include_tags: query.include_tags };
+        Ok(converter.convert_result(query::find_rows(&self.node.view(), &query.into())?))
     }
 
     /// Like `find_rows`, as the JSON text of `POST /v1/query`. For thousands of rows, parsing that is many times faster.
     pub fn find_rows_json(&self, query: Query) -> Result<String, RidgesyncError> {
-        Ok(ridgesync::http::format_query_result(query::find_rows(&self.node.view(), &query.into())?))
+        let include_tags = query.include_tags;
+        Ok(ridgesync::http::format_query_result(
+            query::find_rows(&self.node.view(), &query.into())?,
+            include_tags,
+        ))
     }
 
     /// Returns the result of `query`, and the source of its updates.
     pub fn follow_query(self: Arc<Self>, query: Query) -> Result<FollowedQuery, RidgesyncError> {
+        let converter = RowConverter { include_tags: query.include_tags };
         let (result, live_query) = self.runtime.block_on(self.node.follow_query(query.into()))?;
-        let updates = Arc::new(LiveQuery { live_query: Mutex::new(live_query), node: self });
-        Ok(FollowedQuery { result: result.into(), updates })
+        let updates = Arc::new(LiveQuery { live_query: Mutex::new(live_query), converter, node: self });
+        Ok(FollowedQuery { result: converter.convert_result(result), updates })
     }
 }
 
@@ -178,12 +194,15 @@ impl Node {
 impl LiveQuery {
     /// Waits until the result differs from the last one, and returns null after `timeout_ms`. Fails with `shutting_down`
     /// after the node has shut down.
-    pub fn wait_for_update(&self, timeout_ms: u64) -> Result<Option<QueryUpdate>, RidgesyncError> {
-        let update = self.node.runtime.block_on(async {
-            let receive_update = async { self.live_query.lock().await.next_update().await };
-            tokio::time::timeout(Duration::from_millis(timeout_ms), receive_update).await.ok()
-        });
-        Ok(update.transpose()?.map(Into::into))
+    #[uniffi::method(default(cancellation = None))]
+    pub fn wait_for_update(
+        &self,
+        timeout_ms: u64,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<Option<QueryUpdate>, RidgesyncError> {
+        let receive_update = async { Ok(self.live_query.lock().await.next_update().await?) };
+        let update = self.node.wait_for_event(receive_update, timeout_ms, cancellation)?;
+        Ok(update.map(|update| self.converter.convert_update(update)))
     }
 }
 
@@ -206,9 +225,19 @@ impl From<Condition> for query::Condition {
 
 impl From<Query> for query::Query {
     fn from(query: Query) -> Self {
-        let Query { conditions, boards, allow_inactive_boards, search, kind, sort, descending, limit } =
-            query;
-        let (conditions, limit) = (convert_all(conditions), limit.map(|limit| limit as usize));
+        let Query {
+            conditions,
+            boards,
+            allow_inactive_boards,
+            search,
+            kind,
+            sort,
+            descending,
+            limit,
+            include_tags: _,
+        } = query;
+        let (conditions, limit) =
+            (conditions.into_iter().map(Into::into).collect(), limit.map(|limit| limit as usize));
         Self {
             conditions,
             boards,
@@ -223,54 +252,59 @@ impl From<Query> for query::Query {
     }
 }
 
-impl From<query::Row> for Row {
-    fn from(row: query::Row) -> Self {
-        let (key, item, values) = (row.key().to_string(), row.item_id().to_owned(), row.to_item());
-        Self { key, board: row.board(), item, fields: values.fields, counters: values.counters }
-    }
+/// Copies the rows of one query out of a view.
+#[derive(Clone, Copy)]
+struct RowConverter {
+    include_tags: bool,
 }
 
-impl From<query::ChangedRow> for ChangedRow {
-    fn from(changed: query::ChangedRow) -> Self {
-        Self { previous: changed.previous.into(), row: changed.row.into() }
-    }
-}
-
-impl From<query::Row> for PendingRow {
-    fn from(row: query::Row) -> Self {
-        let (key, item) = (row.key().to_string(), row.item_id().to_owned());
-        Self { key, board: row.board(), item, task: row.to_pending_task() }
-    }
-}
-
-impl From<query::QueryResult> for QueryResult {
-    fn from(result: query::QueryResult) -> Self {
-        Self {
-            rows: convert_all(result.rows),
+impl RowConverter {
+    fn convert_result(self, result: query::QueryResult) -> QueryResult {
+        QueryResult {
+            rows: self.convert_rows(result.rows),
             total_count: result.total_count as u64,
-            pending: convert_all(result.pending),
+            pending: self.convert_pending_rows(result.pending),
             joining_boards: result.joining_boards,
             absent_boards: result.absent_boards,
             cursor: result.cursor,
         }
     }
-}
 
-impl From<query::QueryUpdate> for QueryUpdate {
-    fn from(update: query::QueryUpdate) -> Self {
-        Self {
-            added: convert_all(update.added),
-            changed: convert_all(update.changed),
-            removed: convert_all(update.removed),
+    fn convert_update(self, update: query::QueryUpdate) -> QueryUpdate {
+        let convert_change = |changed: query::ChangedRow| ChangedRow {
+            previous: self.convert_row(&changed.previous),
+            row: self.convert_row(&changed.row),
+        };
+        QueryUpdate {
+            added: self.convert_rows(update.added),
+            changed: update.changed.into_iter().map(convert_change).collect(),
+            removed: self.convert_rows(update.removed),
             total_count: update.total_count as u64,
-            pending: update.pending.map(convert_all),
+            pending: update.pending.map(|rows| self.convert_pending_rows(rows)),
             joining_boards: update.joining_boards,
             absent_boards: update.absent_boards,
             cursor: update.cursor,
         }
     }
-}
 
-fn convert_all<Source, Target: From<Source>>(values: Vec<Source>) -> Vec<Target> {
-    values.into_iter().map(Into::into).collect()
+    fn convert_rows(self, rows: Vec<query::Row>) -> Vec<Row> {
+        rows.iter().map(|row| self.convert_row(row)).collect()
+    }
+
+    fn convert_row(self, row: &query::Row) -> Row {
+        let (key, item, values) = (row.key().to_string(), row.item_id().to_owned(), row.to_item());
+        let tags = self.include_tags.then(|| row.compute_tags());
+        Row { key, board: row.board(), item, fields: values.fields, counters: values.counters, tags }
+    }
+
+    fn convert_pending_rows(self, rows: Vec<query::Row>) -> Vec<PendingRow> {
+        let convert_row = |row: query::Row| PendingRow {
+            key: row.key().to_string(),
+            board: row.board(),
+            item: row.item_id().to_owned(),
+            task: row.to_pending_task(),
+            tags: self.include_tags.then(|| row.compute_tags()),
+        };
+        rows.into_iter().map(convert_row).collect()
+    }
 }

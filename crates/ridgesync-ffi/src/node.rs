@@ -1,18 +1,18 @@
 //! Blocking wrappers of the node and its change stream.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use ridgesync::conflicts::ConflictsQuery;
 use ridgesync::history::{HistoryChange, HistoryCursor, ItemHistory, ItemHistoryQuery};
 use ridgesync::links::LinkDay;
-use ridgesync::{NodeConfig, PeerConfig, SyncOptions, SyncReport};
+use ridgesync::{NodeConfig, SyncOptions, SyncReport};
 use ridgesync_core::items::{Conflict, Operation};
 use ridgesync_core::{BoardId, BoardInfo, Cursor, Precondition, RequestOutcome, TransactionState};
 use tokio::runtime::Runtime;
 use tokio::sync::{Mutex, Notify};
 
-use crate::query::{FoundItems, ItemQuery};
+use crate::cancellation::{Cancellation, wait_for_cancellation};
+use crate::query::{FoundItems, ItemLocation, ItemQuery};
 use crate::records::SyncProgress;
 use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, TransactionId};
 
@@ -96,14 +96,21 @@ impl Node {
 
     /// Commits a transaction, and returns after it is synced to disk. A repeated `request_id` returns the
     /// first result and writes nothing. Unless all `preconditions` hold, it fails with `precondition_failed`.
-    #[uniffi::method(default(request_id = None, preconditions = []))]
+    /// So it does unless each operation's item has the element of `if_match` with the same index as one of its tags.
+    #[uniffi::method(default(request_id = None, preconditions = [], if_match = []))]
     pub fn commit(
         &self,
         operations: Vec<Operation>,
         request_id: Option<String>,
         preconditions: Vec<Precondition>,
+        if_match: Vec<String>,
     ) -> Result<TransactionId, RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.commit_if(operations, preconditions, request_id))?)
+        Ok(self.runtime.block_on(self.node.commit_if_match(
+            operations,
+            preconditions,
+            if_match,
+            request_id,
+        ))?)
     }
 
     /// Returns what became of the write with `request_id`, for example after the app was killed. If it has not
@@ -143,6 +150,17 @@ impl Node {
     /// Returns the items of `board` that `query` selects, in its order, and how many match.
     pub fn find_items(&self, board: BoardId, query: ItemQuery) -> Result<FoundItems, RidgesyncError> {
         Ok(ridgesync::query::list_items(&self.node.view(), board, &query.into())?.into())
+    }
+
+    /// Finds the item with the tag `identity`, which `board` has shown as `item`, after a move or a change of its suffix.
+    /// Fails with `item_not_found` if no active board has it.
+    pub fn locate_item(
+        &self,
+        board: BoardId,
+        item: &str,
+        identity: &str,
+    ) -> Result<ItemLocation, RidgesyncError> {
+        Ok(ridgesync::query::locate_item(&self.node.view(), board, item, identity)?.into())
     }
 
     /// Lists the open conflicts of `board`.
@@ -201,7 +219,8 @@ impl Node {
     /// this device's own boards need, and with `names` the other boards' names. It also joins and downloads the
     /// boards with the names or ids `join`, which this device need not have heard of. `keep_closed` is as in
     /// `change_replica_set`.
-    #[uniffi::method(default(relay = true, join = [], names = false, metered = false, keep_closed = None))]
+    #[uniffi::method(default(relay = true, join = [], names = false, metered = false, keep_closed = None, cancellation = None))]
+    #[expect(clippy::too_many_arguments, reason = "callers name them, and all but one have defaults")]
     pub fn sync(
         &self,
         address: &str,
@@ -210,15 +229,17 @@ impl Node {
         names: bool,
         metered: bool,
         keep_closed: Option<bool>,
+        cancellation: Option<Arc<Cancellation>>,
     ) -> Result<SyncReport, RidgesyncError> {
         let options = SyncOptions { relay, names, metered, keep_closed, ..SyncOptions::default() };
         self.runtime.block_on(async {
             tokio::select! {
-                report = self.node.sync_and_join(address, &join, options) => Ok(report?),
-                () = self.sync_cancellation.notified() => {
-                    Err(RidgesyncError::new("cancelled", format!("the sync with address {address:?} was cancelled")))
-                }
+                biased;
+                () = wait_for_cancellation(cancellation) => {}
+                () = self.sync_cancellation.notified() => {}
+                report = self.node.sync_and_join(address, &join, options) => return Ok(report?),
             }
+            Err(RidgesyncError::new("cancelled", format!("the sync with address {address:?} was cancelled")))
         })
     }
 
@@ -236,18 +257,6 @@ impl Node {
     #[uniffi::method(default(day_count = 7))]
     pub fn list_link_days(&self, day_count: u64) -> Result<Vec<LinkDay>, RidgesyncError> {
         Ok(self.runtime.block_on(self.node.list_link_days(day_count))?)
-    }
-
-    /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.
-    /// With `metered`, the link is an uplink at any rate.
-    #[uniffi::method(default(relay = true, metered = false))]
-    pub fn add_peer(&self, address: String, relay: bool, metered: bool) -> Result<(), RidgesyncError> {
-        Ok(self.node.add_peer(PeerConfig { relay, metered, ..PeerConfig::new(address) })?)
-    }
-
-    /// Ends the live session with `address`, and returns whether it was a live peer.
-    pub fn remove_peer(&self, address: &str) -> bool {
-        self.node.remove_peer(address)
     }
 
     /// Returns the delivery state of this device's edits, and the rest of the status as JSON.
@@ -274,15 +283,17 @@ pub struct Subscription {
 impl Subscription {
     /// Waits for the next change, and returns null after `timeout_ms`. Fails with `shutting_down` after the
     /// node has shut down, and with `cursor_expired` if the caller has fallen too far behind.
-    pub fn wait_for_change(&self, timeout_ms: u64) -> Result<Option<Change>, RidgesyncError> {
-        let Ok(result) = self.node.runtime.block_on(async {
-            let receive_change = async { self.subscription.lock().await.next_change().await };
-            tokio::time::timeout(Duration::from_millis(timeout_ms), receive_change).await
-        }) else {
-            return Ok(None);
+    #[uniffi::method(default(cancellation = None))]
+    pub fn wait_for_change(
+        &self,
+        timeout_ms: u64,
+        cancellation: Option<Arc<Cancellation>>,
+    ) -> Result<Option<Change>, RidgesyncError> {
+        let receive_change = async {
+            Ok(self.subscription.lock().await.next_change().await?.ok_or(ridgesync::Error::ShutDown)?)
         };
-        let change = Arc::unwrap_or_clone(result?.ok_or(ridgesync::Error::ShutDown)?);
-        Ok(Some(Change {
+        let change = self.node.wait_for_event(receive_change, timeout_ms, cancellation)?;
+        Ok(change.map(Arc::unwrap_or_clone).map(|change| Change {
             cursor: change.cursor,
             transactions: change.transactions,
             earlier_transactions: change.earlier_transactions,

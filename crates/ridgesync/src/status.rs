@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub live_peers: Vec<PeerConfig>,
     /// The live peers whose last attempt failed.
     pub peer_failures: Vec<PeerFailure>,
+    /// Why the node started without its saved peers. The next saved change clears it.
+    pub saved_peers_error: Option<String>,
     /// The bytes of each link since midnight UTC.
     pub links: Vec<LinkUsage>,
     /// The daily bytes on all uplinks after which they download no relay data.

@@ -12,6 +12,7 @@ pub mod item;
 pub mod links;
 pub mod node;
 pub mod notice;
+pub mod peer;
 pub mod status;
 pub mod sync;
 pub mod transaction;

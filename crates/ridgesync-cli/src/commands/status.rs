@@ -188,7 +188,10 @@ fn describe_peers(status: &NodeStatus) -> Vec<String> {
             failure.message
         )
     });
-    let lines = truncate_lines(failures.chain(sessions).chain(meetings).collect());
+    let load_failure = status.saved_peers_error.iter().map(|error| {
+        format!("The saved peers are not dialed: {error}. Add them again with `ridgesync peer add --save`.")
+    });
+    let lines = truncate_lines(load_failure.chain(failures).chain(sessions).chain(meetings).collect());
     if lines.is_empty() { vec!["None met. `ridgesync sync HOST:PORT` meets one.".to_owned()] } else { lines }
 }
 

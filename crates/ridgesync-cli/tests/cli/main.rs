@@ -10,6 +10,7 @@ mod headquarters;
 mod history;
 mod import;
 mod node;
+mod peer;
 mod query_faults;
 mod round_trip;
 mod support;

@@ -85,6 +85,7 @@ fun main() {
             checkAlert(dispatcher)
             startNode(directory.path, "crew").use { crew -> checkMoveAndDraw(dispatcher, crew) }
         }
+        checkCoroutines(directory.path)
     } finally {
         directory.deleteRecursively()
     }

@@ -180,6 +180,61 @@ class BindingsTest(unittest.TestCase):
         self.assertEqual(node.resolve_request("other"), ridgesync.RequestOutcome.CANCELLED())
         self.assertEqual(node.create_board("Done", "board"), node.create_board("Done", "board"))
 
+    def test_tags_name_an_item_and_its_version(self) -> None:
+        node = self.dispatcher
+        node.commit([Operation.CREATE(self.tasks, "line", {}, {})])
+        self.assertEqual(node.find_items(self.tasks, ridgesync.ItemQuery()).tags, {})
+        tags = node.find_items(self.tasks, ridgesync.ItemQuery(include_tags=True)).tags["line"]
+        query = ridgesync.Query(boards=[self.tasks], include_tags=True)
+        followed = node.follow_query(query)
+        self.assertEqual([row.tags for row in followed.result.rows + node.find_rows(query).rows], [tags] * 2)
+        self.assertEqual(json.loads(node.find_rows_json(query))["rows"][0]["tags"], vars(tags))
+
+        edit = [Operation.SET(self.tasks, "line", {"crew": Value.INT(7)})]
+        transaction = node.commit(edit, "edit", if_match=[tags.version])
+        self.assertEqual(node.commit(edit, "edit", if_match=[tags.version]), transaction)
+        self.assert_error("precondition_failed", lambda: node.commit(edit, if_match=[tags.version]))
+        self.assert_error("invalid_request", lambda: node.commit(edit, if_match=[tags.identity] * 2))
+        update = followed.updates.wait_for_update(CHANGE_TIMEOUT_MS)
+        assert update is not None
+        self.assertEqual(update.changed[0].row.tags, node.locate_item(self.tasks, "line", tags.identity).tags)
+
+        node.commit([Operation.MOVE(self.tasks, "line", self.supplies)], if_match=[tags.identity])
+        location = node.locate_item(self.tasks, "line", tags.identity)
+        self.assertEqual((location.board, location.item.fields), (self.supplies, {"crew": Value.INT(7)}))
+        node.commit([Operation.DELETE(location.board, location.id)], if_match=[location.tags.version])
+        node.commit([Operation.CREATE(self.tasks, "line", {}, {})])
+        self.assert_error("precondition_failed", lambda: node.commit(edit, if_match=[tags.identity]))
+        self.assert_error("item_not_found", lambda: node.locate_item(self.tasks, "line", tags.identity))
+
+    def test_a_saved_peer_is_dialed_after_a_restart(self) -> None:
+        address = self.dispatcher.get_listen_address()
+        self.crew.sync(address, join=[self.supplies])
+        self.crew.add_saved_peer(address, metered=True)
+        self.crew.shutdown()
+        self.crew = self.start_node("crew")
+        self.assertEqual([(peer.address, peer.metered) for peer in self.crew.list_peers()], [(address, True)])
+        subscription = self.crew.subscribe()
+        self.assertEqual(self.crew.notify_network_changed(), 0)
+        self.draw_hose(self.dispatcher, 1)
+        while self.get_hose_count(self.crew) != 9:
+            self.assertIsNotNone(subscription.wait_for_change(CHANGE_TIMEOUT_MS))
+        self.crew.remove_saved_peer(address)
+        self.assertEqual((self.crew.list_peers(), self.crew.list_saved_peers()), ([], []))
+
+    def test_a_cancelled_call_dials_nobody_and_consumes_no_change(self) -> None:
+        # UniFFI gives a constructor no return annotation.
+        cancellation = ridgesync.Cancellation()  # type: ignore[no-untyped-call]
+        subscription = self.dispatcher.subscribe()
+        cancellation.cancel()
+        transaction = self.draw_hose(self.dispatcher, 1)
+        self.assert_error("cancelled", lambda: subscription.wait_for_change(CHANGE_TIMEOUT_MS, cancellation))
+        change = subscription.wait_for_change(CHANGE_TIMEOUT_MS)
+        self.assertEqual(change and change.transactions, [transaction])
+        address = self.dispatcher.get_listen_address()
+        self.assert_error("cancelled", lambda: self.crew.sync(address, cancellation=cancellation))
+        self.assertEqual(self.crew.list_boards(), [])
+
     def test_values_round_trip(self) -> None:
         values = [
             Value.BOOL(True),
@@ -304,7 +359,3 @@ class BindingsTest(unittest.TestCase):
             Node(self.build_options("dispatcher"))
         del node
         self.assertEqual(self.get_hose_count(self.start_node("dispatcher")), 10)
-
-
-if __name__ == "__main__":
-    unittest.main()

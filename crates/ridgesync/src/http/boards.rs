@@ -6,15 +6,14 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use ridgesync_core::BoardId;
-use ridgesync_core::items::{self, BoardState, OperationError};
 
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
     BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
-    FieldsQuery, Item, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery,
-    LastChange, PendingTask, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
+    FieldsQuery, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery, LastChange,
+    PendingTask, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
 };
 use crate::text::Search;
 use crate::{Node, query};
@@ -133,7 +132,7 @@ pub(super) async fn get_item(
     node.view().get_board(board)?;
     let (view, last_change) = node.find_last_change_with_view(board, id.clone()).await?;
     let (item, PendingTask { missing_fields, waiting_for, .. }) =
-        read_item(view.get_board(board)?, board, &id)?;
+        query::read_item(view.get_board(board)?, board, &id)?;
     let last_change = last_change.map(|(transaction, changed_at_s)| {
         let device = transaction.writer.device();
         LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
@@ -151,32 +150,5 @@ pub(super) async fn locate_item(
     PathId(board): PathId<BoardId>,
     QueryString(ItemLocationQuery { id, identity }): QueryString<ItemLocationQuery>,
 ) -> ApiResult<Json<ItemLocation>> {
-    run_blocking(move || {
-        let view = node.view();
-        let (board, slot) = items::locate_item(view.boards(), board, &id, &identity)
-            .ok_or_else(|| build_not_found_error(board, &id))?;
-        let (item, PendingTask { missing_fields, .. }) = read_item(view.get_board(board)?, board, slot.id())?;
-        Ok(Json(ItemLocation {
-            board,
-            id: slot.id().to_owned(),
-            item,
-            missing_fields,
-            tags: slot.compute_tags(board),
-        }))
-    })
-    .await
-}
-
-/// The shown or pending item `id`, and what it waits for.
-fn read_item(state: &BoardState, board: BoardId, id: &str) -> ApiResult<(Item, PendingTask)> {
-    let find_pending = || {
-        let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
-        Some((Item { fields: task.fields.clone(), counters: task.counters.clone(), ..Item::default() }, task))
-    };
-    let shown = state.get_item(board, id).map(|item| (item, PendingTask::default()));
-    shown.or_else(find_pending).ok_or_else(|| build_not_found_error(board, id))
-}
-
-fn build_not_found_error(board: BoardId, id: &str) -> ApiError {
-    ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id.to_owned() })
+    run_blocking(move || Ok(Json(query::locate_item(&node.view(), board, &id, &identity)?))).await
 }

@@ -1,6 +1,7 @@
 //! A typed, blocking client of the API.
 
 mod alerts;
+mod peers;
 mod queries;
 
 use std::io::{self, BufRead, BufReader};
@@ -20,9 +21,7 @@ use super::ADDRESS_FILE_NAME;
 use super::resolver::AddressResolver;
 use super::types::*;
 use crate::history::{DeviceChanges, DeviceChangesQuery, ItemHistory, ItemHistoryQuery};
-use crate::{
-    DeviceStatus, NodeStatus, PeerConfig, SessionStatus, SyncReport, TransactionHolders, read_api_token,
-};
+use crate::{DeviceStatus, NodeStatus, SessionStatus, SyncReport, TransactionHolders, read_api_token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small, because a fleet runner keeps thousands of connections.
@@ -354,17 +353,6 @@ impl Client {
     /// `GET /metrics`
     pub fn get_metrics(&self) -> Result<String> {
         Ok(String::from_utf8_lossy(&self.fetch_body(Method::GET, "/metrics", &[])?).into_owned())
-    }
-
-    /// `GET /v1/peers`
-    pub fn list_peers(&self) -> Result<Vec<PeerConfig>> {
-        Ok(self.get_json::<PeerList>("/v1/peers")?.peers)
-    }
-
-    /// `PATCH /v1/peers`
-    pub fn change_peers(&self, add: &[PeerConfig], remove: &[String]) -> Result<()> {
-        let request = PeersRequest { add: add.into(), remove: remove.into() };
-        self.send_command(Method::PATCH, "/v1/peers", &request)
     }
 
     /// `POST /v1/notices`

@@ -9,7 +9,9 @@ use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, QueryString};
 use super::socket::SocketObserver;
 use super::state::ApiState;
-use super::types::{LinkDayList, LinksQuery, PeerList, PeersRequest, SessionList, SyncRequest};
+use super::types::{
+    Empty, LinkDayList, LinksQuery, NetworkChangeResponse, PeerList, PeersRequest, SessionList, SyncRequest,
+};
 use crate::{Error, Node, SyncOptions, SyncReport};
 
 /// Runs one meeting in both directions. Closing the connection ends the meeting.
@@ -50,13 +52,13 @@ pub(super) async fn list_links(
     Ok(Json(LinkDayList { days: node.list_link_days(query.day_count.unwrap_or(7)).await? }))
 }
 
-/// Lists the live peers.
+/// Lists the live peers and the saved ones.
 #[utoipa::path(get, path = "/v1/peers", responses((status = OK, body = PeerList)))]
 pub(super) async fn list_peers(State(node): State<Node>) -> Json<PeerList> {
-    Json(PeerList { peers: node.list_peers() })
+    Json(PeerList { peers: node.list_peers(), saved: node.list_saved_peers() })
 }
 
-/// Removes live peers, then adds others.
+/// Removes live peers, then adds others. With `save`, it responds after the change is synced to disk.
 #[utoipa::path(patch, path = "/v1/peers", request_body = PeersRequest, responses((status = OK, body = PeerList)))]
 pub(super) async fn change_peers(
     State(node): State<Node>,
@@ -65,9 +67,19 @@ pub(super) async fn change_peers(
     for (index, peer) in request.add.iter().enumerate() {
         peer.validate().map_err(|error| ApiError::invalid_request(format!("add[{index}]: {error}")))?;
     }
-    for address in &request.remove {
-        node.remove_peer(address);
+    if request.save {
+        node.change_saved_peers(request.add, request.remove).await?;
+    } else {
+        node.change_live_peers(request.add, &request.remove)?;
     }
-    request.add.into_iter().try_for_each(|peer| node.add_peer(peer))?;
     Ok(list_peers(State(node)).await)
+}
+
+/// Ends the sessions whose local address is gone, dials each live peer without a session at once, and restarts discovery.
+#[utoipa::path(post, path = "/v1/network-change", responses((status = OK, body = NetworkChangeResponse)))]
+pub(super) async fn notify_network_changed(
+    State(node): State<Node>,
+    _: JsonBody<Empty>,
+) -> Json<NetworkChangeResponse> {
+    Json(NetworkChangeResponse { ended_session_count: node.notify_network_changed() })
 }

@@ -15,8 +15,8 @@ const CHUNK_LENGTH: usize = 128 << 10;
 type Rows = Box<dyn Iterator<Item = (Row, Option<Row>)> + Send>;
 
 /// Returns `result` as the response of `POST /v1/query` has it.
-pub fn format_query_result(result: QueryResult) -> String {
-    let chunks: Vec<_> = JsonChunks::from_result(result, false).collect();
+pub fn format_query_result(result: QueryResult, include_tags: bool) -> String {
+    let chunks: Vec<_> = JsonChunks::from_result(result, include_tags).collect();
     String::from_utf8(chunks.concat()).expect("JSON is UTF-8")
 }
 

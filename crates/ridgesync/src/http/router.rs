@@ -94,6 +94,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(peers::list_links))
         .routes(routes!(peers::list_sessions))
         .routes(routes!(peers::list_peers, peers::change_peers))
+        .routes(routes!(peers::notify_network_changed))
         .routes(routes!(monitoring::get_status))
         .routes(routes!(monitoring::get_metrics))
         .routes(routes!(maintenance::submit_notice))

@@ -464,8 +464,11 @@ pub struct SessionList {
 /// The addresses to which this device keeps a session, with reconnects.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct PeerList {
-    /// Not stored across restarts.
+    /// The live peers.
     pub peers: Vec<PeerConfig>,
+    /// The peers that each start adds. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub saved: Vec<PeerConfig>,
 }
 
 /// A change of the live peers.
@@ -476,6 +479,16 @@ pub struct PeersRequest {
     pub add: Vec<PeerConfig>,
     /// Addresses. One that is not a live peer is ignored.
     pub remove: Vec<String>,
+    /// Whether to change the saved peers too, which each start adds. Otherwise a restart forgets the change.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub save: bool,
+}
+
+/// The effect of a network change.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NetworkChangeResponse {
+    /// The sessions whose local address is gone.
+    pub ended_session_count: usize,
 }
 
 /// A notice that the fleet authority has signed.

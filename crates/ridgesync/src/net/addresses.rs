@@ -1,7 +1,7 @@
 //! The socket addresses of a peer, and those at which peers can reach a listener.
 
 use std::io;
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs, UdpSocket};
 
 use tokio::sync::oneshot;
 
@@ -33,4 +33,12 @@ pub(crate) fn list_peer_addresses(listen_address: SocketAddr) -> Vec<SocketAddr>
         })
         .map(|interface| SocketAddr::new(interface.ip(), listen_address.port()))
         .collect()
+}
+
+/// Whether the system says that it no longer has the IP address of `local_address`. Binding needs no permission to list
+/// the interfaces, and also recognizes an address that only a route makes local.
+pub(crate) fn is_address_lost(mut local_address: SocketAddr) -> bool {
+    local_address.set_ip(local_address.ip().to_canonical());
+    local_address.set_port(0);
+    UdpSocket::bind(local_address).is_err_and(|error| error.kind() == io::ErrorKind::AddrNotAvailable)
 }

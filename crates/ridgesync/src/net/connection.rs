@@ -52,6 +52,7 @@ pub(crate) struct Connection {
     pub writer: WriteHalf<Stream>,
     pub peer: DeviceInfo,
     pub address: SocketAddr,
+    pub local_address: SocketAddr,
     pub round_trip: Duration,
     pub has_common_codec: bool,
     pub counts: Arc<ByteCounts>,
@@ -158,21 +159,21 @@ impl Endpoint {
         handshake: impl AsyncFnOnce(MeteredStream, SocketAddr) -> io::Result<(Stream, Duration)>,
     ) -> Result<Connection> {
         let establish = async {
-            let address = configure_socket(&socket)?;
+            let (address, local_address) = (configure_socket(&socket)?, socket.local_addr()?);
             let (stream, round_trip) =
                 handshake(MeteredStream::new(socket, MAX_HANDSHAKE_LENGTH), address).await?;
-            Ok::<_, io::Error>((stream, address, round_trip))
+            Ok::<_, io::Error>((stream, address, local_address, round_trip))
         };
         let address = address_text.to_owned();
-        let (mut stream, socket_address, round_trip) = match timeout(self.handshake_timeout, establish).await
-        {
-            Ok(Ok(established)) => established,
-            Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
-                return Err(Error::Handshake { address, reason: tls::describe_error(&cause) });
-            }
-            Ok(Err(cause)) => return Err(Error::Connect { address, reason: cause.to_string() }),
-            Err(_) => return Err(Error::Connect { address, reason: "the handshake timed out".into() }),
-        };
+        let (mut stream, socket_address, local_address, round_trip) =
+            match timeout(self.handshake_timeout, establish).await {
+                Ok(Ok(established)) => established,
+                Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
+                    return Err(Error::Handshake { address, reason: tls::describe_error(&cause) });
+                }
+                Ok(Err(cause)) => return Err(Error::Connect { address, reason: cause.to_string() }),
+                Err(_) => return Err(Error::Connect { address, reason: "the handshake timed out".into() }),
+            };
         let (metered_stream, state) = stream.get_mut();
         if state.alpn_protocol().is_none() {
             return Err(Error::Handshake { address, reason: tls::describe_version_mismatch() });
@@ -184,7 +185,16 @@ impl Endpoint {
         metered_stream.end_handshake();
         let counts = metered_stream.counts.clone();
         let (reader, writer) = tokio::io::split(stream);
-        Ok(Connection { reader, writer, peer, address: socket_address, round_trip, has_common_codec, counts })
+        Ok(Connection {
+            reader,
+            writer,
+            peer,
+            address: socket_address,
+            local_address,
+            round_trip,
+            has_common_codec,
+            counts,
+        })
     }
 }
 

@@ -31,6 +31,9 @@ const MAX_REPLAYED_DEVICE_COUNT: usize = 400;
 /// The wait before a daemon that failed is started again.
 const RESTART_DELAY: Duration = Duration::from_secs(10);
 
+/// The old daemon's goodbye must precede the new one's announcement.
+const GOODBYE_DELAY: Duration = Duration::from_secs(1);
+
 /// A change on the local network.
 pub(crate) enum DiscoveryEvent {
     /// A device was found, or its addresses changed.
@@ -91,10 +94,16 @@ impl Discovery {
                         self.stop_daemon(RESTART_DELAY);
                     }
                 },
-                // The old daemon's goodbye must precede the new one's announcement.
-                Ok(()) = self.listen_error.changed() => self.stop_daemon(Duration::from_secs(1)),
+                Ok(()) = self.listen_error.changed() => self.restart_daemon(),
                 () = sleep_until(self.refresh_time) => self.refresh_daemon(),
             }
+        }
+    }
+
+    /// Replaces the daemon and its sockets. A further call does not postpone the new one's start.
+    pub(crate) fn restart_daemon(&mut self) {
+        if self.daemon.is_some() || self.refresh_time > Instant::now() + GOODBYE_DELAY {
+            self.stop_daemon(GOODBYE_DELAY);
         }
     }
 

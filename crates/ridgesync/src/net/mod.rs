@@ -10,7 +10,7 @@ mod metered_stream;
 mod tls;
 mod topology;
 
-pub(crate) use addresses::list_peer_addresses;
+pub(crate) use addresses::{is_address_lost, list_peer_addresses};
 pub(crate) use bounded_listener::BoundedListener;
 pub(crate) use connection::{Connection, Endpoint, Stream, close_stream, validate_address};
 pub(crate) use descriptors::ConnectionLimits;

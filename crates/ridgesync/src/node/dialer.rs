@@ -99,7 +99,7 @@ pub(super) async fn keep_peer_connected(
         *failure =
             Some(PeerFailure { address: peer.address.clone(), code: code.to_owned(), message, since_s });
     };
-    let mut delay = MIN_RETRY_DELAY;
+    let (mut delay, mut network_changes) = (MIN_RETRY_DELAY, network.changes.subscribe());
     loop {
         let start = Instant::now();
         let (error, max_delay) = match connect_to_peer(&network, &peer.address, record_failure).await {
@@ -126,12 +126,17 @@ pub(super) async fn keep_peer_connected(
         }
         delay = delay.min(max_delay);
         // The jitter spreads the tablets that one outage disconnected together.
-        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
-        delay *= 2;
+        let pause = sleep(delay.mul_f64(rand::random_range(0.5..1.0)));
+        delay = tokio::select! {
+            () = pause => delay * 2,
+            // Also a change during the attempt or the session, which may be why that has ended.
+            _ = network_changes.changed() => MIN_RETRY_DELAY,
+        };
     }
 }
 
 /// Dials `address` with the timeout of a single meeting. While that attempt has no answer, shorter ones run beside it.
+/// A network change starts a further one, and ends none of those, so that frequent changes cannot starve a slow handshake.
 async fn connect_to_peer(
     network: &Network,
     address: &str,
@@ -150,8 +155,19 @@ async fn connect_to_peer(
         }
         result
     };
+    let mut network_changes = network.changes.subscribe();
+    let redial = async {
+        loop {
+            let _ = network_changes.changed().await;
+            tokio::select! {
+                Ok(connection) = network.endpoint.connect(address, PEER_CONNECT_TIMEOUT) => return connection,
+                _ = network_changes.changed() => network_changes.mark_changed(),
+            }
+        }
+    };
     tokio::select! {
         result = network.endpoint.connect(address, network.host.silence_timeout) => result,
         result = retry => result,
+        connection = redial => Ok(connection),
     }
 }

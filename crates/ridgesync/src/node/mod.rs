@@ -10,15 +10,16 @@ mod joining;
 mod link_usage;
 mod listener;
 mod neighbors;
+mod peer_file;
+mod peers;
 mod queries;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::{Mutex, Once};
+use parking_lot::Once;
 use ridgesync_core::items::Operation;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
@@ -30,6 +31,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::alerts::AlertSubscription;
 use self::dialer::JoinStep;
+use self::peers::Peers;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::history::HistoryIndex;
@@ -39,7 +41,7 @@ use crate::session::SessionHost;
 use crate::storage::DirectoryLock;
 use crate::writer::Writer;
 use crate::{
-    CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, PeerFailure, Result, SessionStatus,
+    CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, Result, SessionStatus,
     Subscription, SyncOptions, SyncReport, Totals, WaitingCounts, query,
 };
 
@@ -56,7 +58,7 @@ struct NodeState {
     listen_address: SocketAddr,
     listen_error: tokio::sync::watch::Receiver<Option<String>>,
     network: Arc<Network>,
-    live_peers: Mutex<BTreeMap<String, LivePeer>>,
+    peers: Peers,
     commit_count: AtomicU64,
     history_index: Arc<HistoryIndex>,
     query_dispatcher: Arc<query::Dispatcher>,
@@ -64,17 +66,12 @@ struct NodeState {
     _shutdown_guard: DropGuard,
 }
 
-/// A peer that the node keeps dialing.
-struct LivePeer {
-    config: PeerConfig,
-    failure: Arc<Mutex<Option<PeerFailure>>>,
-    _cancellation_guard: DropGuard,
-}
-
 /// What the tasks that accept and dial share.
 struct Network {
     host: Arc<SessionHost>,
     endpoint: Endpoint,
+    /// Signals each call of [`Node::notify_network_changed`].
+    changes: tokio::sync::watch::Sender<()>,
     shutdown: CancellationToken,
     runtime: Handle,
 }
@@ -113,8 +110,13 @@ impl Node {
         let host = SessionHost::new(writer, clock, identity.trust, &config, &info)
             .map(Arc::new)
             .map_err(|cause| Error::Io { action: "start the compute threads".into(), cause })?;
-        let network =
-            Arc::new(Network { host, endpoint, shutdown: shutdown.clone(), runtime: Handle::current() });
+        let network = Arc::new(Network {
+            host,
+            endpoint,
+            changes: Default::default(),
+            shutdown: shutdown.clone(),
+            runtime: Handle::current(),
+        });
 
         let accept = listener::accept_connections(network.clone(), listener, config.relay_on_accept);
         network.spawn_task(shutdown.clone(), accept);
@@ -135,18 +137,18 @@ impl Node {
         let query_dispatcher = query::Dispatcher::new(published_states, Handle::current(), shutdown.clone());
         let node = Self(Arc::new(NodeState {
             info,
+            peers: Peers::load(&config.data_directory),
             data_directory: config.data_directory,
             listen_address,
             listen_error,
             network,
-            live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
             history_index,
             query_dispatcher,
             final_link_save: Once::new(),
             _shutdown_guard: shutdown.drop_guard(),
         }));
-        config.peers.into_iter().try_for_each(|peer| node.add_peer(peer))?;
+        node.add_initial_peers(config.peers)?;
         Ok(node)
     }
 
@@ -253,7 +255,7 @@ impl Node {
     }
 
     /// Like [`Node::commit_if`]. The item of each operation must also have the element of `tags` with the same index.
-    pub(crate) async fn commit_if_match(
+    pub async fn commit_if_match(
         &self,
         operations: Vec<Operation>,
         preconditions: Vec<Precondition>,
@@ -343,42 +345,6 @@ impl Node {
         Ok(SyncReport { waiting, ..report })
     }
 
-    /// A meeting at the address of a live peer uses the same link.
-    fn apply_link_settings(&self, address: &str, options: SyncOptions) -> SyncOptions {
-        self.0.live_peers.lock().get(address).map_or(options, |peer| SyncOptions {
-            metered: options.metered || peer.config.metered,
-            local: options.local || peer.config.local,
-            ..options
-        })
-    }
-
-    /// Keeps a live session with `peer` until it is removed or the node stops. Replaces a live peer with the
-    /// same address, and dials at once.
-    pub fn add_peer(&self, peer: PeerConfig) -> Result<()> {
-        peer.validate()?;
-        let network = &self.0.network;
-        let cancellation = network.shutdown.child_token();
-        let failure = Arc::<Mutex<_>>::default();
-        let keep_connected =
-            dialer::keep_peer_connected(network.clone(), peer.clone(), failure.clone(), cancellation.clone());
-        network.spawn_task(cancellation.clone(), keep_connected);
-        self.0.live_peers.lock().insert(
-            peer.address.clone(),
-            LivePeer { config: peer, failure, _cancellation_guard: cancellation.drop_guard() },
-        );
-        Ok(())
-    }
-
-    /// Ends the live session with `address`, and returns whether it was a live peer.
-    pub fn remove_peer(&self, address: &str) -> bool {
-        self.0.live_peers.lock().remove(address).is_some()
-    }
-
-    /// The live peers, by address.
-    pub fn list_peers(&self) -> Vec<PeerConfig> {
-        self.0.live_peers.lock().values().map(|peer| peer.config.clone()).collect()
-    }
-
     /// The open sessions, oldest first.
     pub fn list_sessions(&self) -> Vec<SessionStatus> {
         self.host().registry.list_sessions().iter().map(|session| session.get_status()).collect()
@@ -401,8 +367,6 @@ impl Node {
         let (mut replica, disk) = read.await?;
         replica.current_as_of_s = self.hide_future_time(replica.current_as_of_s);
         let links = self.list_link_days(1).await?.pop().map(|day| day.links).unwrap_or_default();
-        let peer_failures =
-            self.0.live_peers.lock().values().filter_map(|peer| peer.failure.lock().clone()).collect();
         let counts = &self.writer().counts;
         Ok(NodeStatus {
             info: self.0.info.clone(),
@@ -417,7 +381,8 @@ impl Node {
             clock_offset_s: self.clock_offset_s(),
             sessions: self.list_sessions(),
             live_peers: self.list_peers(),
-            peer_failures,
+            peer_failures: self.0.peers.list_failures(),
+            saved_peers_error: self.0.peers.get_load_error(),
             links,
             uplink_quota_bytes: self.host().links.quota_bytes,
             device_names: self.writer().list_peer_names(),

@@ -1,6 +1,6 @@
 //! Keeps sessions with a few of the devices that discovery finds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -45,6 +45,7 @@ struct Neighbors {
 
 pub(super) async fn connect_neighbors(network: Arc<Network>, mut discovery: Discovery, own_device: DeviceId) {
     let mut session_changes = network.host.registry.watch_sessions();
+    let mut network_changes = network.changes.subscribe();
     let mut neighbors = Neighbors {
         network,
         own_device,
@@ -61,6 +62,10 @@ pub(super) async fn connect_neighbors(network: Arc<Network>, mut discovery: Disc
                 neighbors.record_dial_end(device, has_succeeded);
             }
             _ = session_changes.changed() => {}
+            _ = network_changes.changed() => {
+                discovery.restart_daemon();
+                neighbors.remove_unconnected_candidates();
+            }
             () = sleep(delay.unwrap_or_default()), if delay.is_some() => {
                 update_time = neighbors.update_dials();
                 continue;
@@ -84,6 +89,14 @@ impl Neighbors {
             }
             DiscoveryEvent::Lost(device) => drop(self.candidates.remove(&device)),
         }
+    }
+
+    /// A new daemon does not report the loss of the former network's devices, and reports the present ones again.
+    fn remove_unconnected_candidates(&mut self) {
+        let sessions = self.network.host.registry.list_sessions();
+        let open = sessions.iter().filter(|session| !session.cancellation.is_cancelled());
+        let connected = BTreeSet::from_iter(open.map(|session| session.peer.device));
+        self.candidates.retain(|device, _| connected.contains(device));
     }
 
     fn record_dial_end(&mut self, device: DeviceId, has_succeeded: bool) {

@@ -5,6 +5,7 @@ mod condition;
 mod dispatcher;
 mod follower;
 mod live;
+mod location;
 mod page;
 mod row;
 mod selection;
@@ -16,6 +17,8 @@ pub(crate) use dispatcher::Dispatcher;
 pub use dispatcher::MAX_LIVE_QUERY_COUNT;
 pub use follower::{ChangedRow, QueryUpdate};
 pub use live::LiveQuery;
+pub use location::locate_item;
+pub(crate) use location::read_item;
 pub use page::{
     FieldSummary, IdentifiedItem, ItemPage, ItemsQuery, MAX_PAGE_SIZE, MAX_SUMMARY_LENGTH, list_items,
     summarize_fields,

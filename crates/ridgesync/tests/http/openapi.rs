@@ -99,7 +99,7 @@ fn every_operation_matches_its_description() {
         ("POST /v1/read", json!({"hashes_only": true, "boards": [board]})),
         ("POST /v1/query", json!({"boards": [board], "where": conditions, "include_tags": true, "limit": 5})),
         ("POST /v1/sync", json!({"address": peer.get_listen_address(), "live": true})),
-        ("PATCH /v1/peers", json!({"add": [{"address": peer.get_listen_address()}]})),
+        ("PATCH /v1/peers", json!({"add": [{"address": peer.get_listen_address()}], "save": true})),
         ("POST /v1/notices", json!(notice)),
         ("PUT /v1/clock", json!({"offset_s": 1})),
     ];
@@ -122,6 +122,7 @@ fn every_operation_matches_its_description() {
         "GET /v1/links",
         "GET /v1/sessions",
         "GET /v1/peers",
+        "POST /v1/network-change",
         "GET /metrics",
         "GET /openapi.json",
         "POST /v1/compact",

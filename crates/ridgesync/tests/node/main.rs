@@ -12,9 +12,12 @@ mod live_queries;
 mod namespaces;
 #[cfg(target_os = "linux")]
 mod network;
+#[cfg(target_os = "linux")]
+mod network_changes;
 mod recoveries;
 mod released_formats;
 mod repairs;
 #[cfg(target_os = "linux")]
 mod resources;
+mod saved_peers;
 mod support;
