@@ -20,7 +20,7 @@ mod replica;
 mod session;
 mod state;
 pub mod store;
-mod tuning;
+pub mod tuning;
 mod types;
 mod view;
 

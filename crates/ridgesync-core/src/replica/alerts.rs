@@ -15,9 +15,6 @@ use crate::{
     AlertError, AlertId, BoardId, BoardSet, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH, ReplicaError, Time,
 };
 
-/// Maintenance stores the log's clock this often, so a restart loses at most this much of each age.
-const CLOCK_INTERVAL_S: u64 = 600;
-
 impl<S: Store> Replica<S> {
     /// Stages an alert for the holders of `boards`, which must be active or joining. `device_name` is this device's name.
     /// A repeated `request_id` returns the first alert and stages nothing.
@@ -118,7 +115,7 @@ pub fn ingest_alerts(
 /// Removes the threads whose lifetime has ended.
 pub fn expire_alerts(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
     let (clock_s, log) = (staging.state.read_alert_clock(now), staging.state.alerts());
-    if log.is_empty() || clock_s < log.clock_s() + CLOCK_INTERVAL_S {
+    if log.is_empty() || clock_s < log.clock_s() + staging.state.settings().tuning.alerts.clock_interval_s {
         return Ok(());
     }
     change_alerts(staging, AlertChange::Removed(log.list_expired(clock_s)), clock_s)

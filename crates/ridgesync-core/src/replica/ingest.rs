@@ -124,7 +124,8 @@ fn ingest_delivery(
         }
         Delivery::Expired(cut) => staging.record(RetentionEvent::ExpiryLearned(Cut::find_within(cut))),
         Delivery::Download(peer, download) => {
-            staging.downloads.record_download(peer, download, now);
+            let timeout_ms = state.settings().tuning.replica.download_timeout_ms;
+            staging.downloads.record_download(peer, download, timeout_ms, now);
             Ok(())
         }
         Delivery::JoinServed => {

@@ -31,15 +31,6 @@ use crate::{BoardSet, Delivery, DotSet, ProtocolPath, Time, View};
 /// The peer keeps a set until this side acknowledges its removal, which it does after this many.
 const MAX_RETIRED_SET_COUNT: usize = 4;
 
-/// A live session records that the peer was met at most this often.
-const MEETING_INTERVAL_S: u64 = 600;
-
-/// A session that only serves ends after this long without a request. A peer that also only serves, or that waits for this
-/// side's `Synced`, never sends its own.
-const SERVING_IDLE_TIMEOUT_MS: u64 = 5_000;
-/// The same on an uplink, which can stall, and with an archive, which can queue the session.
-const UPLINK_SERVING_IDLE_TIMEOUT_MS: u64 = 60_000;
-
 /// The parts of a session that change.
 pub(super) struct Components {
     pub channel: Channel,
@@ -397,9 +388,9 @@ impl Components {
         let is_uplink = self.channel.link.is_uplink() || inputs.config.is_peer_archive;
         // A tablet always waits for an archive's `Synced`, and may have another archive to upload to.
         let timeout_ms = if is_uplink && !inputs.state.role().is_archive() {
-            UPLINK_SERVING_IDLE_TIMEOUT_MS
+            inputs.get_tuning().meeting.uplink_serving_idle_timeout_ms
         } else {
-            SERVING_IDLE_TIMEOUT_MS
+            inputs.get_tuning().meeting.serving_idle_timeout_ms
         };
         let start_ms = *self.serving_idle_since_ms.get_or_insert(inputs.now.monotonic_ms);
         !self.channel.wait_until(start_ms + timeout_ms, inputs.now)
@@ -516,7 +507,7 @@ impl Components {
         let (channel, now_ms) = (&mut self.channel, inputs.now.monotonic_ms);
         let offset = channel.get_output_offset();
         let Some(probe) = channel.link.get_probe().filter(|_| inputs.config.is_dialer) else { return };
-        match probe.get_due_ms(inputs.get_tuning().first_probe_interval_ms, now_ms) {
+        match probe.get_due_ms(inputs.get_tuning().link.first_probe_interval_ms, now_ms) {
             Some(due_ms) if due_ms <= now_ms => {
                 let padding = probe.start_request(offset, now_ms);
                 channel.send(Message::AckRequest(padding));
@@ -571,7 +562,7 @@ impl Components {
         }
         let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);
         let is_due = |(met_s, count): (u64, u32)| {
-            met_s.abs_diff(now.wall_s) >= MEETING_INTERVAL_S || count != name_count
+            met_s.abs_diff(now.wall_s) >= inputs.get_tuning().meeting.record_interval_s || count != name_count
         };
         // Blocked joins can fill every short meeting, and a tablet notices only at `Met` that it stays behind.
         let awaits_only_joins = || {

@@ -51,10 +51,8 @@ use self::wire::{Message, Response, read_frame};
 use self::work::WorkPermit;
 pub use self::work::{PendingWork, Work};
 use crate::store::StoreError;
+use crate::tuning::LinkDurations;
 use crate::{Delivery, Time, View};
-
-/// A handshake that took longer has waited for a lost packet or for the peer.
-const MAX_COUNTED_ROUND_TRIP_MS: u64 = 1_500;
 
 /// The most bytes of a catch-up that a host may collect for one call of [`Session::receive`].
 const MAX_BATCH_LENGTH: u64 = 32 << 10;
@@ -77,15 +75,15 @@ pub struct Session {
 
 impl Session {
     /// A session that is polled sends something at least this often.
-    pub const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = link::IDLE_KEEP_ALIVE_INTERVAL_MS;
+    pub const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = LinkDurations::DEFAULT.idle_keep_alive_interval_ms;
 
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
-        let hub = hub.register();
+        let (hub, tuning) = (hub.register(), &state.settings().tuning);
         let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
         let mut channel = Channel::new(
-            Link::new(&config, state.role().is_archive(), now_ms),
+            Link::new(&config, state.role().is_archive(), tuning.link, now_ms),
             encoding,
             Arc::new(WireCodec),
         );
@@ -100,10 +98,12 @@ impl Session {
                 peer,
                 is_peer_archive,
                 is_uplink: channel.link.is_uplink(),
-                round_trip_ms: config.round_trip_ms.min(MAX_COUNTED_ROUND_TRIP_MS),
+                round_trip_ms: config.round_trip_ms.min(tuning.link.max_counted_round_trip_ms),
                 ..LinkState::default()
             };
-            hub.lock_scheduler().insert_link(hub.id, link, now_ms);
+            let mut scheduler = hub.lock_scheduler();
+            scheduler.durations = tuning.turns;
+            scheduler.insert_link(hub.id, link, now_ms);
         }
         let components = Components::new(channel, opening, reassembly, alerts);
         Self { config, hub, components, input: Vec::new() }

@@ -29,9 +29,6 @@ const MAX_REQUEST_LENGTH: usize = 2 * MAX_DEVICE_COUNT + MAX_RELAYED_MOVER_COUNT
 /// The longest name, in bytes.
 const MAX_NAME_LENGTH: usize = 256;
 
-/// A complete live session looks for lost moves at most this often.
-const CHECK_INTERVAL_MS: u64 = 10_000;
-
 /// The device names that a host knows.
 pub trait DeviceNames: Send + Sync {
     /// The name of `device`, if it is known.
@@ -147,8 +144,10 @@ impl MoverNames {
         {
             return;
         }
-        (self.checked_view, self.next_check_ms) =
-            (Some(ViewId::new(inputs.view)), now_ms + CHECK_INTERVAL_MS);
+        (self.checked_view, self.next_check_ms) = (
+            Some(ViewId::new(inputs.view)),
+            now_ms + inputs.get_tuning().meeting.lost_move_check_interval_ms,
+        );
         let UnnamedDevices { mut movers, mut requested, relayed_movers, has_relayed_mark } =
             self.load_devices(inputs);
         if has_relayed_mark && inputs.is_relaying() {

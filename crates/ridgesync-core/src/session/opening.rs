@@ -3,18 +3,12 @@
 use super::alerts::AlertPositions;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
-use super::link::MAX_CAMP_ROUND_TRIP_MS;
+
 use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
 use crate::store::peer_cache::CacheKey;
 use crate::{DotSet, ProtocolPath};
-
-/// A live session renews its baseline this often.
-const BASELINE_INTERVAL_MS: u64 = 600_000;
-
-/// An uplink with the round trip of a local link is remembered for this long. Load can have caused its measurement.
-const DOUBTFUL_CLASS_LIFETIME_S: u64 = 3_600;
 
 #[derive(Default)]
 pub(super) struct Opening {
@@ -179,7 +173,7 @@ impl Opening {
         if inputs.config.is_dialer || inputs.now.monotonic_ms < self.next_baseline_ms {
             return;
         }
-        self.next_baseline_ms = inputs.now.monotonic_ms + BASELINE_INTERVAL_MS;
+        self.next_baseline_ms = inputs.now.monotonic_ms + inputs.get_tuning().meeting.baseline_interval_ms;
         self.store_baseline(cut, inputs, peer, channel);
     }
 
@@ -205,8 +199,11 @@ impl Opening {
 fn load_uplink_round_trip_ms(inputs: &Inputs<'_>) -> Option<u64> {
     let key = CacheKey::UplinkRoundTrip(inputs.config.peer);
     // The values of store format 5 end before the time.
-    let is_recent = |(_, wall_s): (u64, u64)| wall_s.abs_diff(inputs.now.wall_s) < DOUBTFUL_CLASS_LIFETIME_S;
+    let is_recent = |(_, wall_s): (u64, u64)| {
+        wall_s.abs_diff(inputs.now.wall_s) < inputs.get_tuning().link.doubtful_class_lifetime_s
+    };
     key.load_value(inputs.store).filter(|round_trip_ms| {
-        *round_trip_ms > MAX_CAMP_ROUND_TRIP_MS || key.load_value(inputs.store).is_some_and(is_recent)
+        *round_trip_ms > inputs.get_tuning().link.max_camp_round_trip_ms
+            || key.load_value(inputs.store).is_some_and(is_recent)
     })
 }

@@ -1,7 +1,7 @@
 //! Turns what the peer says about itself and about other devices into deliveries.
 
 use super::channel::{Channel, Inputs, Peer};
-use super::hub::STALL_MS;
+
 use super::wire::{CatchUp, Inventory, Purpose, Request, Stream};
 use crate::{BoardSet, Delivery, DotSet};
 
@@ -47,7 +47,7 @@ pub(super) fn receive_inventory(
     // An archive chooses its requests from the inventory alone.
     if peer.inventory.is_some() && (inventory.has_news || state.role().is_archive()) {
         if inputs.is_standby() {
-            peer.delayed_news_ms.get_or_insert(inputs.now.monotonic_ms + STALL_MS);
+            peer.delayed_news_ms.get_or_insert(inputs.now.monotonic_ms + inputs.get_tuning().turns.stall_ms);
         } else {
             peer.news_count += 1;
         }

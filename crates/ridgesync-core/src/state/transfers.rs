@@ -15,9 +15,6 @@ use crate::types::board_set::BoardFilter;
 use crate::types::serialization::compute_hash;
 use crate::{BoardSet, Change, DotSet};
 
-/// An applied transfer is kept this long after it was made, for the tablets of the crew that come a little later.
-const APPLIED_TRANSFER_LIFETIME_S: u64 = 600;
-
 /// The net effect on `scope` of the entries of `archived` outside `base`. The rest of `cut` is in the log.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StateTransfer {
@@ -157,7 +154,9 @@ impl StateTransfer {
 impl State {
     /// Frees the applied transfer if it is too old at `wall_s`.
     pub fn expire_applied_transfer(&mut self, wall_s: u64) {
-        let is_old = |time: ArchiveTime| time.time_s.abs_diff(wall_s) >= APPLIED_TRANSFER_LIFETIME_S;
+        let is_old = |time: ArchiveTime| {
+            time.time_s.abs_diff(wall_s) >= self.settings.tuning.replica.applied_transfer_lifetime_s
+        };
         self.transfers.applied.take_if(|transfer| transfer.archive_time.is_none_or(is_old));
     }
 

@@ -36,6 +36,9 @@ pub struct CampaignArguments {
     /// --relays-only, every seed also has faults and loses an archive's disk.
     #[arg(long, conflicts_with = "backlogs")]
     pub seasons: bool,
+    /// Let each seed also choose the engine's timeouts, intervals and delays.
+    #[arg(long)]
+    pub random_durations: bool,
     /// Let a restored device repeat this many of its latest requests.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
@@ -70,18 +73,22 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
                 true => report.ensure_no_late_delivery().map(|()| counts),
                 false => Ok(counts),
             };
-            let (retry_count, alert_interval) = (arguments.retry_count, arguments.alert_interval);
-            let options = SimulationOptions { retry_count, alert_interval, ..draw_options(seed, kind) };
+            let CampaignArguments { retry_count, alert_interval, random_durations, .. } = *arguments;
+            let options = SimulationOptions {
+                retry_count,
+                alert_interval,
+                random_durations,
+                ..draw_options(seed, kind)
+            };
             match check_options(kind, &options).and_then(check_deadlines) {
                 Ok(counts) => {
                     lock(&path_counts).iter_mut().zip(counts).for_each(|(sum, count)| *sum += count)
                 }
                 Err(error) => {
                     let commands = format!(
-                        "{} --retries {} --alert-interval {}",
+                        "{} --retries {retry_count} --alert-interval {alert_interval}{}",
                         format_commands(seed, kind),
-                        arguments.retry_count,
-                        arguments.alert_interval
+                        if random_durations { " --random-durations" } else { "" }
                     );
                     progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                     lock(&failed_seeds).push(seed);

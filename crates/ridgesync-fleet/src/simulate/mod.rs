@@ -85,6 +85,9 @@ pub struct SimulationOptions {
     /// Let --seed choose small values for the engine's thresholds, with which a small fleet takes every protocol path.
     #[arg(long)]
     pub random_tuning: bool,
+    /// Let --seed choose the engine's timeouts, intervals and delays, each within its range.
+    #[arg(long)]
+    pub random_durations: bool,
     /// Give each transaction a request_id, and let a restored device repeat this many of its latest requests.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,

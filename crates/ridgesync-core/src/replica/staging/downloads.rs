@@ -5,9 +5,6 @@ use std::collections::BTreeMap;
 use crate::delivery::Download;
 use crate::{DeviceId, Time};
 
-/// A response that has delivered nothing for this long counts as interrupted.
-const DOWNLOAD_TIMEOUT_MS: u64 = 30_000;
-
 #[derive(Debug, Default)]
 pub struct Downloads {
     /// For each peer, its open response and the monotonic time until which more of that is expected.
@@ -23,12 +20,12 @@ pub struct Downloads {
 }
 
 impl Downloads {
-    pub fn record_download(&mut self, peer: DeviceId, download: Download, now: Time) {
+    pub fn record_download(&mut self, peer: DeviceId, download: Download, timeout_ms: u64, now: Time) {
         self.open.retain(|other, (_, deadline_ms)| *other != peer && now.monotonic_ms < *deadline_ms);
         self.has_caused_repair &= download != Download::Idle;
         self.has_ended_response |= download == Download::Idle;
         if download != Download::Idle {
-            self.open.insert(peer, (download, now.monotonic_ms + DOWNLOAD_TIMEOUT_MS));
+            self.open.insert(peer, (download, now.monotonic_ms + timeout_ms));
         }
     }
 

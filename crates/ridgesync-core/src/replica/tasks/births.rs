@@ -35,7 +35,7 @@ impl BirthAssignment {
         }
         let (state, wall_s) = (&staging.state, staging.wall_s);
         let is_deferred =
-            self.is_deferred(&mut staging.store, wall_s, state.settings().tuning.translation_retry_s);
+            self.is_deferred(&mut staging.store, wall_s, state.settings().tuning.replica.translation_retry_s);
         if !(is_deferred || staging.author.is_passive()) && state.visible().is_subset(state.whole()) {
             return self.translate_log(staging);
         }

@@ -6,9 +6,6 @@ use crate::replica::staging::Staging;
 use crate::store::peer_cache::CacheKey;
 use crate::store::{Store, StoreError, Table};
 
-/// A peer's cached values are kept this long after the last meeting.
-const CACHE_LIFETIME_S: u64 = 14 * 86_400;
-
 /// How far the cached values have expired.
 #[derive(Debug, Default)]
 pub struct CacheExpiry {
@@ -19,7 +16,7 @@ pub struct CacheExpiry {
 impl CacheExpiry {
     /// Removes the cached values whose lifetime has ended at `wall_s`.
     pub fn run_step(&mut self, staging: &mut Staging<impl Store>, wall_s: u64) -> Result<(), StoreError> {
-        let cutoff_s = wall_s.saturating_sub(CACHE_LIFETIME_S);
+        let cutoff_s = wall_s.saturating_sub(staging.state.settings().tuning.replica.cache_lifetime_s);
         remove_cached_values(staging, self.cutoff_s..cutoff_s)?;
         self.cutoff_s = cutoff_s;
         Ok(())

@@ -8,12 +8,8 @@ use crate::items::{BoardMap, SlotData, Tallies, slice_item_ids};
 use crate::replica::staging::Staging;
 use crate::state::{RepairEvent, State};
 use crate::store::{Store, StoreError};
+use crate::tuning::ReplicaDurations;
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
-
-/// A holder that is neither an archive nor an author of the conflict waits 48 to 72 hours, so that the
-/// holders of a board do not all write the same repair.
-const MIN_REPAIR_DELAY_S: u64 = 48 * 3_600;
-const REPAIR_DELAY_SPREAD_S: u64 = 24 * 3_600;
 
 /// The deadline of an archive or an author.
 const IMMEDIATE_DEADLINE_S: u64 = 0;
@@ -56,7 +52,8 @@ pub fn repair_slots(
     let archive_meetings =
         staging.state.freshness().meetings().values().filter(|(_, is_archive)| *is_archive);
     let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).max();
-    let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, now.wall_s);
+    let durations = staging.state.settings().tuning.replica;
+    let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, &durations, now.wall_s);
     let deadlines = staging.state.repairs().deadlines().iter().filter(|(_, deadline)| has_passed(**deadline));
     let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(MAX_SLOT_COUNT).collect();
     if names.is_empty() {
@@ -66,7 +63,7 @@ pub fn repair_slots(
     let earlier = staging.state.boards().clone();
     repair_due_slots(staging, repair, &names)?;
     // Repeating a repair that has changed nothing would occupy the writer for good.
-    let deadline_s = Some(now.wall_s.saturating_add(MIN_REPAIR_DELAY_S));
+    let deadline_s = Some(now.wall_s.saturating_add(durations.min_repair_delay_s));
     let unrepaired =
         names.into_iter().filter(|name| has_same_due_slots(&earlier, staging.state.boards(), name));
     let delayed: Vec<_> = unrepaired.map(|name| (name, deadline_s)).collect();
@@ -114,12 +111,14 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
         authored.retain(|name| needs_own_repair(&staging.state, name));
         authored = select_authored(staging, &authored)?;
     }
+    let durations = staging.state.settings().tuning.replica;
     for slot in newly_due {
         let deadline_s = if authored.contains(&slot) || needs_verdict(&staging.state, &slot) {
             IMMEDIATE_DEADLINE_S
         } else {
-            now.wall_s
-                .saturating_add(MIN_REPAIR_DELAY_S + staging.author.draw_random() % REPAIR_DELAY_SPREAD_S)
+            now.wall_s.saturating_add(
+                durations.min_repair_delay_s + staging.author.draw_random() % durations.repair_delay_spread_s,
+            )
         };
         updates.push((slot, Some(deadline_s)));
     }
@@ -186,12 +185,19 @@ fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, i
 
 /// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
 /// due here is so only through the order of its slices, unless the archive is lost (journal/decisions/items-and-repair.md).
-fn has_deadline_passed(deadline_s: u64, archive_met_s: Option<u64>, wall_s: u64) -> bool {
+fn has_deadline_passed(
+    deadline_s: u64,
+    archive_met_s: Option<u64>,
+    durations: &ReplicaDurations,
+    wall_s: u64,
+) -> bool {
     // A time that is further away than any delay was set before the wall clock jumped back.
     let is_pending = |time_s: u64| {
-        (1..=MIN_REPAIR_DELAY_S + REPAIR_DELAY_SPREAD_S).contains(&time_s.saturating_sub(wall_s))
+        (1..=durations.min_repair_delay_s + durations.repair_delay_spread_s)
+            .contains(&time_s.saturating_sub(wall_s))
     };
-    let restarted_s = archive_met_s
-        .map(|met_s| met_s.saturating_add(MIN_REPAIR_DELAY_S + deadline_s % REPAIR_DELAY_SPREAD_S));
+    let restarted_s = archive_met_s.map(|met_s| {
+        met_s.saturating_add(durations.min_repair_delay_s + deadline_s % durations.repair_delay_spread_s)
+    });
     deadline_s == IMMEDIATE_DEADLINE_S || !(is_pending(deadline_s) || restarted_s.is_some_and(is_pending))
 }

@@ -9,9 +9,6 @@ use crate::state::{BoardSource, JoinRequest, KnownCut, RelayEvent, RemoteEvent, 
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet, Time};
 
-/// An open join request is renewed this often, so that relays keep it.
-const REQUEST_RENEWAL_S: u64 = 86_400;
-
 /// Activates joining boards at the visible cut.
 pub fn install_snapshots(
     staging: &mut Staging<impl Store>,
@@ -70,7 +67,8 @@ pub fn publish_join_request(staging: &mut Staging<impl Store>, now: Time) -> Res
             && snapshot_boards.is_subset(&request.snapshot_boards)
             && staging.downloads.is_open(Download::Other, now);
         (is_shrinking || (&request.boards, &request.snapshot_boards) == (&boards, &snapshot_boards))
-            && (boards.is_empty() || wall_s.abs_diff(now.wall_s) < REQUEST_RENEWAL_S)
+            && (boards.is_empty()
+                || wall_s.abs_diff(now.wall_s) < state.settings().tuning.replica.join_renewal_s)
     });
     if is_published {
         return Ok(());

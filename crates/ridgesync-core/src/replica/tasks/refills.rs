@@ -6,12 +6,6 @@ use crate::state::{CustodyEvent, REFILL_RENEWAL_S, RefillRequest, RelayEvent};
 use crate::store::{Store, StoreError};
 use crate::{DeviceId, DotSet};
 
-/// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
-const REFILL_REQUEST_LIFETIME_S: u64 = 14 * 86_400;
-
-/// An archive replaces a holder that it has not met for this long. That device may have been restored or retired.
-const HOLDER_TIMEOUT_S: u64 = 14 * 86_400;
-
 /// Keeps the entries `dots` of an archive for good, outside the relay budget.
 pub fn pin_entries(staging: &mut Staging<impl Store>, dots: &DotSet) -> Result<(), StoreError> {
     let (state, added) = (&staging.state, dots.difference(staging.state.custody().pinned_dots()));
@@ -61,7 +55,9 @@ pub fn maintain_refill_requests(staging: &mut Staging<impl Store>, wall_s: u64) 
                 wall_s.max(time_s.saturating_add(REFILL_RENEWAL_S)),
                 dots,
             )?;
-        } else if is_revoked || age_s >= Some(REFILL_REQUEST_LIFETIME_S) {
+        } else if is_revoked
+            || age_s >= Some(staging.state.settings().tuning.replica.refill_request_lifetime_s)
+        {
             record_refill_request(staging, device, time_s.saturating_add(1), DotSet::new())?;
         } else if age_s.is_none() {
             staging.record(RelayEvent::RefillRequestDated(device, wall_s))?;
@@ -72,13 +68,14 @@ pub fn maintain_refill_requests(staging: &mut Staging<impl Store>, wall_s: u64) 
 }
 
 fn remove_absent_holders(staging: &mut Staging<impl Store>, wall_s: u64) -> Result<(), StoreError> {
+    let timeout_s = staging.state.settings().tuning.replica.holder_timeout_s;
     for holder in staging.state.custody().copy_holders().list_holders() {
         if staging
             .state
             .freshness()
             .meetings()
             .get(&holder)
-            .is_none_or(|(met_s, _)| met_s.abs_diff(wall_s) >= HOLDER_TIMEOUT_S)
+            .is_none_or(|(met_s, _)| met_s.abs_diff(wall_s) >= timeout_s)
         {
             staging.record(CustodyEvent::CopyHolderRemoved(holder))?;
         }

@@ -20,9 +20,6 @@ use super::wire::Message;
 use crate::alerts::{AlertBatch, AlertDelivery};
 use crate::{DecodeError, Delivery};
 
-/// Until a link is measured, a longer round trip makes it count as scarce.
-const MAX_LOCAL_ROUND_TRIP_MS: u64 = 200;
-
 pub(super) struct AlertExchange {
     receiver: Receiver,
     sender: Sender,
@@ -107,7 +104,10 @@ impl AlertExchange {
 
 /// Whether the link carries only the records that its receiver has a use for.
 fn is_scarce(inputs: &Inputs<'_>, channel: &Channel) -> bool {
-    channel.link.get_known_class().unwrap_or(inputs.config.round_trip_ms > MAX_LOCAL_ROUND_TRIP_MS)
+    channel
+        .link
+        .get_known_class()
+        .unwrap_or(inputs.config.round_trip_ms > inputs.get_tuning().alerts.max_local_round_trip_ms)
 }
 
 fn send_message(message: AlertMessage, channel: &mut Channel) {

@@ -33,9 +33,6 @@ const MAX_PLAN_LENGTH: usize = 4_096;
 /// Multiplies the budgets, `BATCH_LENGTH`, the window and the plan on a link that is not scarce.
 const LOCAL_FACTOR: usize = 16;
 
-/// A live session renews the budget of [`Use::Unknown`] this often, and sends a checkpoint that follows no records.
-const RENEWAL_INTERVAL_MS: u64 = 600_000;
-
 /// Why the express sends a record.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Use {
@@ -192,7 +189,7 @@ impl Sender {
         self.start(inputs, peer, channel);
         let factor = get_size_factor(inputs, channel);
         if inputs.now.monotonic_ms >= self.renewal_ms {
-            self.renewal_ms = inputs.now.monotonic_ms + RENEWAL_INTERVAL_MS;
+            self.renewal_ms = inputs.now.monotonic_ms + inputs.get_tuning().alerts.renewal_interval_ms;
             (self.budgets, self.is_checkpoint_due) = (EXPRESS_BUDGETS.map(|length| factor * length), true);
         }
         // Carried records yield to the catch-up that the peer asks for right after its inventory.

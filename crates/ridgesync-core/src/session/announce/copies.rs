@@ -15,15 +15,6 @@ const RANGES_PER_MESSAGE: usize = 128;
 const UPLINK_OFFER_LIMITS: (usize, usize) = (64, 4 << 10);
 const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGTH);
 
-/// An archive offers one longer entry to a gateway at most this often.
-const LONG_OFFER_INTERVAL_S: u64 = 3_600;
-
-/// A live session makes a further offer this often.
-const LIVE_OFFER_INTERVAL_S: u64 = 3_600;
-
-/// An entry is offered to a second holder once a relay has met the first this long after the archive last did.
-const REMOTE_HOLDER_INTERVAL_S: u64 = 86_400;
-
 #[derive(Default)]
 pub struct CopyAssignments {
     /// The peer's entries that it has not been told of, once they have been listed.
@@ -68,7 +59,7 @@ impl CopyAssignments {
         } else if is_told
             && config.is_live
             && peer.is_relaying()
-            && self.last_offer_s.abs_diff(now.wall_s) >= LIVE_OFFER_INTERVAL_S
+            && self.last_offer_s.abs_diff(now.wall_s) >= inputs.get_tuning().announce.live_offer_interval_s
         {
             self.last_offer_s = now.wall_s;
             let unassigned = holders.select_unassigned(&select_own()).difference(&self.live_offers);
@@ -99,7 +90,9 @@ fn select_with_remote_holder(dots: &DotSet, state: &State) -> DotSet {
     let is_remote = |holder: &_| {
         let met_s = state.freshness().meetings().get(holder).map_or(0, |(met_s, _)| *met_s);
         state.freshness().reports().get(holder).is_some_and(|StoredReport { report, .. }| {
-            !report.path.is_empty() && report.contact_s.saturating_sub(met_s) >= REMOTE_HOLDER_INTERVAL_S
+            !report.path.is_empty()
+                && report.contact_s.saturating_sub(met_s)
+                    >= state.settings().tuning.announce.remote_holder_interval_s
         })
     };
     let remote = holders.list_holders().into_iter().filter(is_remote);
@@ -143,7 +136,9 @@ fn limit_offer(candidates: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Res
 /// The first of the `candidates`, of any length, if such an offer is due.
 fn take_long_offer(candidates: &DotSet, inputs: &Inputs<'_>) -> DotSet {
     let (mut claims, wall_s) = (inputs.hub.lock_repair_claims(), inputs.now.wall_s);
-    if candidates.is_empty() || claims.last_long_offer_s.abs_diff(wall_s) < LONG_OFFER_INTERVAL_S {
+    if candidates.is_empty()
+        || claims.last_long_offer_s.abs_diff(wall_s) < inputs.get_tuning().announce.long_offer_interval_s
+    {
         return DotSet::new();
     }
     claims.last_long_offer_s = wall_s;

@@ -11,9 +11,6 @@ use crate::{BoardSet, Cut, Delivery, DotSet};
 const MIN_LENGTH_LIMIT: u64 = 1 << 10;
 const DOTS_PER_BYTE: u64 = 32;
 
-/// A complete session sends it at most this often.
-const INTERVAL_MS: u64 = 60_000;
-
 #[derive(Default)]
 pub struct ForeignWriteGossip {
     /// The number of archived entries that the peer showed at its first inventory, or in the cut that was last considered.
@@ -60,7 +57,7 @@ impl ForeignWriteGossip {
         }
         *dot_count += added_count;
         if channel.lifecycle.is_complete() {
-            self.next_ms = now.monotonic_ms + INTERVAL_MS;
+            self.next_ms = now.monotonic_ms + inputs.get_tuning().announce.foreign_writes_interval_ms;
         }
         let boards = known.boards.difference(&self.sent_boards);
         let length = boards.encode(&channel.known_directory, channel.encoding).len();

@@ -23,13 +23,6 @@ use crate::store::StoreError;
 use crate::view::ViewId;
 use crate::{BoardSet, DecodeError, Delivery, DotSet, View};
 
-/// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink.
-const LOCAL_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
-const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, 159_000];
-
-/// An archive sends an inventory at least this often, which renews the archive time of the peer's boards.
-const AGE_INTERVAL_MS: u64 = UPLINK_INTERVALS_MS[2];
-
 /// An inventory adds this fraction of `max_set_range_count` to the ranges of boards that the session has named as a
 /// directory: about 1 kB. The rest follows when nothing else is open.
 const DIRECTORY_PART_DIVISOR: usize = 64;
@@ -125,16 +118,31 @@ impl Announce {
             let urgency = self.announce_changes(&previous, serve, inputs, peer, channel)?;
             self.due = self.due.into_iter().chain(urgency).min();
         }
-        let intervals_ms = if channel.link.is_uplink() { UPLINK_INTERVALS_MS } else { LOCAL_INTERVALS_MS };
+        let durations = &inputs.get_tuning().announce;
+        // By `Urgency`.
+        let intervals_ms = match channel.link.is_uplink() {
+            true => [
+                durations.uplink_urgent_interval_ms,
+                durations.uplink_relay_interval_ms,
+                durations.background_interval_ms,
+            ],
+            false => [
+                durations.local_urgent_interval_ms,
+                durations.local_relay_interval_ms,
+                durations.local_relay_interval_ms,
+            ],
+        };
         let interval_ms = match self.due {
             // News on the peer's boards is not delayed, since its other link can be silent without its knowledge.
-            Some(Urgency::Relay | Urgency::Background) if peer.is_unsubscribed => Some(AGE_INTERVAL_MS),
+            Some(Urgency::Relay | Urgency::Background) if peer.is_unsubscribed => {
+                Some(durations.background_interval_ms)
+            }
             // Only data can measure the link.
             Some(Urgency::Background) if !channel.link.is_known_uplink() => {
                 Some(intervals_ms[Urgency::Relay as usize])
             }
             Some(urgency) => Some(intervals_ms[urgency as usize]),
-            None => inputs.state.role().is_archive().then_some(AGE_INTERVAL_MS),
+            None => inputs.state.role().is_archive().then_some(durations.background_interval_ms),
         };
         if interval_ms
             .is_some_and(|interval_ms| !channel.wait_until(self.last_inventory_ms + interval_ms, inputs.now))

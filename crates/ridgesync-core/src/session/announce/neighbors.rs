@@ -11,12 +11,6 @@ use crate::types::serialization::compute_hash;
 use crate::view::ViewId;
 use crate::{BoardSet, Delivery, DeviceId, ProtocolPath};
 
-/// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
-const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
-
-/// An archive repeats an open refill request this often.
-const REFILL_INTERVAL_MS: u64 = 60_000;
-
 #[derive(Default)]
 pub struct NeighborGossip {
     checked_view: Option<ViewId>,
@@ -43,7 +37,7 @@ pub struct NeighborGossip {
 
 impl NeighborGossip {
     pub fn poll_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
-        if self.renewed_s.abs_diff(inputs.now.wall_s) >= NEIGHBORS_INTERVAL_S {
+        if self.renewed_s.abs_diff(inputs.now.wall_s) >= inputs.get_tuning().announce.neighbors_interval_s {
             (self.renewed_s, self.neighbors_learned_s) = (inputs.now.wall_s, None);
             (self.sent_neighbors, self.unconfirmed_offset) = (None, None);
         }
@@ -131,7 +125,8 @@ impl NeighborGossip {
             None => CacheKey::SentNeighbors(inputs.config.peer).load_value(inputs.store).is_some_and(
                 |(hash, sent_s): (u64, u64)| {
                     hash == compute_hash(&self.sent_neighbors)
-                        && sent_s.abs_diff(inputs.now.wall_s) < NEIGHBORS_INTERVAL_S
+                        && sent_s.abs_diff(inputs.now.wall_s)
+                            < inputs.get_tuning().announce.neighbors_interval_s
                 },
             ),
         };
@@ -178,7 +173,8 @@ impl NeighborGossip {
             && !channel.lifecycle.is_complete();
         let is_renewal_due = self.is_refilling
             && self.sent_refill.is_some_and(|(_, sent_ms)| {
-                has_received || !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now)
+                has_received
+                    || !channel.wait_until(sent_ms + inputs.get_tuning().announce.refill_interval_ms, now)
             });
         if is_checked && !is_renewal_due {
             return;

@@ -16,21 +16,10 @@ use crate::types::serialization::compute_hash;
 use crate::view::ViewId;
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, Time};
 
-/// The least time between two rounds of reports to a collector, and to any other peer. A report whose archive time has no new
-/// entries always waits for the longer one.
-const COLLECTOR_INTERVAL_MS: u64 = 2_000;
-const IDLE_INTERVAL_S: u64 = 600;
-
 /// On an uplink, other devices' reports take these bytes or this fraction of the bytes received, whichever is more. A
 /// gateway's take twice the sum, since its link is the only path of its tablets.
 const MIN_UPLINK_BYTES: u64 = 512;
 const UPLINK_SHARE_DIVISOR: u64 = 64;
-
-/// A live session gets another `MIN_UPLINK_BYTES` this often.
-const UPLINK_BUDGET_INTERVAL_MS: u64 = 30_000;
-
-/// Up to this round trip, a meeting also waits until the peer has stored this device's own report.
-const MAX_AWAITED_ROUND_TRIP_MS: u64 = 50;
 
 /// The longest name or release in a profile, in bytes.
 const MAX_TEXT_LENGTH: usize = 256;
@@ -62,7 +51,7 @@ pub struct ReportExchange {
 impl ReportExchange {
     /// Whether the meeting may end. On a slow link it does not wait a round trip for the own report alone.
     pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
-        let is_near = inputs.config.round_trip_ms <= MAX_AWAITED_ROUND_TRIP_MS;
+        let is_near = inputs.config.round_trip_ms <= inputs.get_tuning().announce.max_awaited_round_trip_ms;
         self.unconfirmed.iter().all(|report| report.device == inputs.state.device() && !is_near)
     }
 
@@ -100,8 +89,13 @@ impl ReportExchange {
         }
         let is_collector = config.is_peer_archive || peer.is_gateway || peer.active.is_empty();
         self.checked_view = Some(ViewId::new(inputs.view));
-        self.next_round_ms =
-            now.monotonic_ms + if is_collector { COLLECTOR_INTERVAL_MS } else { IDLE_INTERVAL_S * 1000 };
+        let durations = &inputs.get_tuning().announce;
+        self.next_round_ms = now.monotonic_ms
+            + if is_collector {
+                durations.collector_interval_ms
+            } else {
+                durations.idle_report_interval_s * 1000
+            };
         self.send_own_report(inputs, channel);
         if is_collector {
             self.send_carried_reports(inputs, channel);
@@ -191,7 +185,7 @@ impl ReportExchange {
             profile_hash: compute_hash(&profile) as u32,
             last_commit: state.find_uncovered_commit(),
         };
-        if self.is_due(&report) {
+        if self.is_due(&report, inputs.get_tuning().announce.idle_report_interval_s) {
             let profile = Some(profile).filter(|_| !self.has_sent_profile(&report));
             self.send_report(report, profile, state, channel);
         }
@@ -205,14 +199,15 @@ impl ReportExchange {
             .filter(|stored| {
                 stored.report.device != config.peer && !stored.report.path.contains(&config.peer)
             })
-            .filter(|stored| self.is_due(&stored.report))
+            .filter(|stored| self.is_due(&stored.report, inputs.get_tuning().announce.idle_report_interval_s))
             .collect();
         carried.sort_by_key(|stored| {
             let sent_contact_s = self.sent.get(&stored.report.device).map(|sent| sent.contact_s);
             (sent_contact_s, stored.archived_profile_hash.is_some(), stored.report.contact_s)
         });
         let duration_ms = now.monotonic_ms - *self.relay_start_ms.get_or_insert(now.monotonic_ms);
-        let min_bytes = MIN_UPLINK_BYTES * (1 + duration_ms / UPLINK_BUDGET_INTERVAL_MS);
+        let min_bytes =
+            MIN_UPLINK_BYTES * (1 + duration_ms / inputs.get_tuning().announce.report_budget_interval_ms);
         let share = channel.link.received_bytes / UPLINK_SHARE_DIVISOR;
         let max_bytes =
             if state.role().is_gateway() { 2 * (min_bytes + share) } else { min_bytes.max(share) };
@@ -238,10 +233,10 @@ impl ReportExchange {
         }
     }
 
-    fn is_due(&self, report: &Report) -> bool {
+    fn is_due(&self, report: &Report, idle_interval_s: u64) -> bool {
         self.sent.get(&report.device).is_none_or(|sent| {
             (sent.profile_hash, sent.get_version().1) != (report.profile_hash, report.get_version().1)
-                || sent.contact_s.abs_diff(report.contact_s) >= IDLE_INTERVAL_S
+                || sent.contact_s.abs_diff(report.contact_s) >= idle_interval_s
         })
     }
 

@@ -11,15 +11,6 @@ use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
 use crate::{DeviceId, ProtocolPath};
 
-/// A tablet leads after this long although a local peer has not confirmed its claim, or still has data for it.
-const CLAIM_TIMEOUT_MS: u64 = 500;
-
-/// A follower asks for itself after this long although the leader still has data for it.
-const FORWARDING_TIMEOUT_MS: u64 = 15_000;
-
-/// A leader whose uplink has been silent for this long withdraws its claim.
-const LEADER_SILENCE_MS: u64 = 15_000;
-
 /// This device's part in the first download of one session on an uplink.
 #[derive(Debug, Default)]
 pub struct CrewRole {
@@ -51,7 +42,8 @@ impl CrewRole {
             link.exchanges_relay_data = inputs.is_relaying() && peer.is_relaying();
             let is_silent = link.turns.iter().any(|turn| {
                 let Turn::Holding(start_ms) = *turn else { return false };
-                let deadline_ms = channel.link.get_last_received_ms().max(start_ms) + LEADER_SILENCE_MS;
+                let deadline_ms = channel.link.get_last_received_ms().max(start_ms)
+                    + inputs.get_tuning().fetch.leader_silence_ms;
                 link.claim.is_some() && !channel.wait_until(deadline_ms, inputs.now)
             });
             if let Some(claim) = &mut link.claim {
@@ -86,7 +78,8 @@ impl CrewRole {
     /// Withdraws the claim of a leader whose uplink is silent. Returns when to check again, while it leads.
     pub fn check_silence(&mut self, inputs: &Inputs<'_>, link: &Link) -> Option<u64> {
         let (_, since_ms) = self.phase.filter(|(phase, _)| *phase == Phase::Downloading)?;
-        let deadline_ms = link.get_last_received_ms().max(since_ms) + LEADER_SILENCE_MS;
+        let deadline_ms =
+            link.get_last_received_ms().max(since_ms) + inputs.get_tuning().fetch.leader_silence_ms;
         if inputs.now.monotonic_ms < deadline_ms {
             return Some(deadline_ms);
         }
@@ -164,7 +157,8 @@ impl CrewRole {
         if let (Some(leader), Some((Phase::Following, _))) = (served, self.phase) {
             // The leader has served all followers, so they check for themselves at the same time.
             let start_ms = *self.forwarding_start_ms.get_or_insert(now.monotonic_ms);
-            let is_waiting = !leader.is_settled && channel.wait_until(start_ms + FORWARDING_TIMEOUT_MS, now);
+            let is_waiting = !leader.is_settled
+                && channel.wait_until(start_ms + inputs.get_tuning().fetch.forwarding_timeout_ms, now);
             return !is_waiting && self.set_phase(None, inputs);
         }
         if inputs.state.budget().count_claimable_bytes() == 0 {
@@ -182,7 +176,7 @@ impl CrewRole {
         };
         let claimed_ms = self.phase.map_or(0, |(_, since_ms)| since_ms);
         let is_confirmed = crew.has_seen_claim && crew.members.iter().all(is_ready);
-        (is_confirmed || !channel.wait_until(claimed_ms + CLAIM_TIMEOUT_MS, now))
+        (is_confirmed || !channel.wait_until(claimed_ms + inputs.get_tuning().fetch.claim_timeout_ms, now))
             && self.set_phase(Some(Phase::Downloading), inputs)
     }
 

@@ -3,9 +3,6 @@
 use crate::BoardSet;
 use crate::session::channel::{Channel, Inputs};
 
-/// It asks for them itself after this long, unless a download from one of those peers is progressing.
-const LOCAL_SNAPSHOT_TIMEOUT_MS: u64 = 3_000;
-
 #[derive(Default)]
 pub struct Deferral {
     /// The joining boards that a local peer shows and has not been asked for, and the time at which they last grew.
@@ -30,7 +27,7 @@ impl Deferral {
         let deadline_ms = scheduler
             .find_local_stall_ms(&boards)
             .unwrap_or(0)
-            .max(self.start_ms + LOCAL_SNAPSHOT_TIMEOUT_MS);
+            .max(self.start_ms + inputs.get_tuning().fetch.local_snapshot_timeout_ms);
         if !boards.is_empty() && channel.wait_until(deadline_ms, inputs.now) {
             boards
         } else {

@@ -6,9 +6,6 @@
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::state::MAX_LAG_S;
 
-/// A live session counts as the next meeting after this long.
-const LIVE_TIMEOUT_MS: u64 = 60_000;
-
 #[derive(Default)]
 pub struct HistoryWait {
     deadline_ms: Option<u64>,
@@ -34,7 +31,7 @@ impl HistoryWait {
         let has_waited = state.freshness().lag().is_open()
             && state.freshness().meetings().get(&config.peer).is_some_and(|(met_s, _)| met_s >= archive_s);
         if !has_waited || hub.lock_scheduler().has_archive_link() {
-            self.deadline_ms.get_or_insert(now.monotonic_ms + LIVE_TIMEOUT_MS);
+            self.deadline_ms.get_or_insert(now.monotonic_ms + inputs.get_tuning().fetch.history_timeout_ms);
         }
         self.deadline_ms.is_some()
     }

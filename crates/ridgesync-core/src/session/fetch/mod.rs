@@ -38,7 +38,7 @@ use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
 use self::replacements::request_replacements;
 use self::requests::create_urgent_request;
-use self::turns::{TURN_CHECK_INTERVAL_MS, get_turn_kind, release_turn, take_turn};
+use self::turns::{get_turn_kind, release_turn, take_turn};
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::hub::TurnKind;
@@ -46,10 +46,6 @@ use super::streams::{CREW_BOARDS, CUSTODY, Priority, UPLOAD};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
-
-/// A live session replaces a blocked snapshot again after the first of these intervals, and after four times as long
-/// each time, up to the second.
-const REFRESH_INTERVALS_MS: (u64, u64) = (10_000, 300_000);
 
 /// The streams that bring new entries, and so are asked for again when there is news.
 const RENEWED_STREAMS: [Stream; 3] = [ACTIVE, CREW_BOARDS, UNARCHIVED];
@@ -433,7 +429,8 @@ impl Fetch {
                 continue;
             };
             if !take_turn(get_turn_kind(stream), inputs, channel) {
-                self.awaited_turns[index] = Some((stream, inputs.now.monotonic_ms + TURN_CHECK_INTERVAL_MS));
+                self.awaited_turns[index] =
+                    Some((stream, inputs.now.monotonic_ms + inputs.get_tuning().turns.check_interval_ms));
                 return requests;
             }
             self.open_stream(stream, &request, inputs, peer);
@@ -466,8 +463,10 @@ impl Fetch {
                 round.snapshot_boards = round.snapshot_boards.union(&request.boards);
                 let replaced = request.boards.intersection(inputs.state.snapshots().get_complete_boards());
                 if !replaced.is_subset(&self.refreshed_boards) {
-                    let interval_ms =
-                        (4 * self.refresh_ms.1).clamp(REFRESH_INTERVALS_MS.0, REFRESH_INTERVALS_MS.1);
+                    let interval_ms = (4 * self.refresh_ms.1).clamp(
+                        inputs.get_tuning().fetch.min_refresh_interval_ms,
+                        inputs.get_tuning().fetch.max_refresh_interval_ms,
+                    );
                     self.refresh_ms = (inputs.now.monotonic_ms + interval_ms, interval_ms);
                     self.refreshed_boards = self.refreshed_boards.union(&replaced);
                 }
@@ -475,8 +474,10 @@ impl Fetch {
             }
             Request::Slices(request) => {
                 round.history_boards = round.history_boards.union(&request.scope);
-                self.history_retry =
-                    Some((inputs.now.monotonic_ms + inputs.get_tuning().history_retry_ms, peer.news_count));
+                self.history_retry = Some((
+                    inputs.now.monotonic_ms + inputs.get_tuning().fetch.history_retry_ms,
+                    peer.news_count,
+                ));
                 None
             }
             _ => (stream == REFILL).then_some(ProtocolPath::RefillCarried),

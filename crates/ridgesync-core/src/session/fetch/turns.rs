@@ -5,9 +5,6 @@ use crate::session::channel::{Channel, Inputs};
 use crate::session::hub::TurnKind;
 use crate::session::streams::{Priority, REPLACING_HISTORY, REPLACING_SNAPSHOTS, Stream};
 
-/// A session that may have lost its turn to another checks this often.
-pub const TURN_CHECK_INTERVAL_MS: u64 = 1_000;
-
 /// The turn that a request on `stream` needs.
 pub fn get_turn_kind(stream: Stream) -> TurnKind {
     match stream.get_priority() {
@@ -27,7 +24,8 @@ pub fn take_turn(kind: TurnKind, inputs: &Inputs<'_>, channel: &mut Channel) -> 
         Ok(true) => inputs.hub.count_path(ProtocolPath::TurnTakenOver),
         Ok(false) => {}
         Err(deadline_ms) => {
-            _ = channel.wait_until(deadline_ms.min(now_ms + TURN_CHECK_INTERVAL_MS), inputs.now)
+            _ = channel
+                .wait_until(deadline_ms.min(now_ms + inputs.get_tuning().turns.check_interval_ms), inputs.now)
         }
     }
     result.is_ok()
@@ -43,7 +41,7 @@ pub fn release_turn(kind: TurnKind, is_round_open: bool, inputs: &Inputs<'_>, ch
         .get_turn_start_ms(inputs.hub.id, kind)
         .filter(|_| is_round_open && kind == TurnKind::Active);
     if !start_ms
-        .is_some_and(|ms| channel.wait_until(ms + inputs.get_tuning().max_urgent_delay_ms, inputs.now))
+        .is_some_and(|ms| channel.wait_until(ms + inputs.get_tuning().serve.max_urgent_delay_ms, inputs.now))
     {
         scheduler.release_turn(inputs.hub.id, kind, inputs.now.monotonic_ms);
     }

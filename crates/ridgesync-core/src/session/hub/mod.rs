@@ -20,7 +20,7 @@ pub(super) use self::repair_claims::RepairClaims;
 use self::reported_boards::ReportedBoards;
 use self::reservation::PlannedBytes;
 pub(super) use self::reservation::Reservation;
-pub(super) use self::scheduler::{Crew, LinkState, STALL_MS, Scheduler, Turn, TurnKind};
+pub(super) use self::scheduler::{Crew, LinkState, Scheduler, Turn, TurnKind};
 use self::transfer_groups::TransferGroups;
 pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;

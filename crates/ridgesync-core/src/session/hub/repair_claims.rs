@@ -4,9 +4,6 @@ use std::collections::BTreeMap;
 
 use crate::DotSet;
 
-/// A share that has had no receipt for this long is handed to another tablet.
-const CLAIM_LIFETIME_MS: u64 = 15_000;
-
 #[derive(Debug, Default)]
 pub struct RepairClaims {
     /// The own entries that are known to be repairs.
@@ -24,8 +21,8 @@ pub struct RepairClaims {
 impl RepairClaims {
     /// The entries that are stored elsewhere or on their way there in other sessions, and the number of sessions that
     /// have begun a response lately, this one included.
-    pub fn collect_claimed(&mut self, session_id: u64, now_ms: u64) -> (DotSet, usize) {
-        self.shares.retain(|id, (_, since_ms)| *id != session_id && now_ms < *since_ms + CLAIM_LIFETIME_MS);
+    pub fn collect_claimed(&mut self, session_id: u64, lifetime_ms: u64, now_ms: u64) -> (DotSet, usize) {
+        self.shares.retain(|id, (_, since_ms)| *id != session_id && now_ms < *since_ms + lifetime_ms);
         let shares = self.shares.values().flat_map(|(share, _)| share.ranges());
         (self.stored_elsewhere.union(&shares.collect()), self.shares.len() + 1)
     }

@@ -11,9 +11,6 @@ use crate::store::peer_cache::CacheKey;
 use crate::types::board_set::BoardFilter;
 use crate::{BoardSet, DeviceId};
 
-/// A device that has not reported for this long has left the fleet, or changed its boards.
-const REPORT_LIFETIME_S: u64 = 6 * 86_400;
-
 /// The stored profiles' boards, each with the hash of its profile.
 #[derive(Debug, Default)]
 pub struct ReportedBoards(BTreeMap<DeviceId, (u32, BoardSet)>);
@@ -51,7 +48,8 @@ impl ReportedBoards {
 
     fn load_profiles(&mut self, state: &State, store: &dyn StoreReader, wall_s: u64) {
         for (&device, stored) in state.freshness().reports() {
-            let is_recent = stored.report.contact_s.abs_diff(wall_s) < REPORT_LIFETIME_S;
+            let is_recent =
+                stored.report.contact_s.abs_diff(wall_s) < state.settings().tuning.serve.report_lifetime_s;
             match stored.profile.as_ref().filter(|_| is_recent) {
                 Some(profile) if self.0.get(&device).is_some_and(|(hash, _)| *hash == profile.hash) => {}
                 Some(profile) => {

@@ -6,24 +6,13 @@
 use std::collections::BTreeMap;
 
 use crate::session::wire::{Claim, Phase};
+use crate::tuning::TurnDurations;
 use crate::{BoardSet, DeviceId, DotSet};
-
-/// A session with an open request loses its turn after this long and two round trips without a byte, which is more than
-/// the retransmission of a lost packet takes.
-pub const STALL_MS: u64 = 4_000;
-
-/// A waiting session keeps its position for this long after its last poll, or after the turn became free.
-const WAITER_LIFETIME_MS: u64 = 500;
-
-/// A local peer that has been silent for this long has left. It sends a keep-alive every 10 s.
-const DEPARTURE_MS: u64 = 15_000;
-
-/// The claim of a finished session stays this long, for tablets that dial a little later. It offers no relay data.
-const FINISHED_CLAIM_LIFETIME_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
 pub struct Scheduler {
     pub version: u64,
+    pub durations: TurnDurations,
     links: BTreeMap<u64, LinkState>,
     /// The time of each link's last received byte, and that of the first since it was last silent.
     activity: BTreeMap<u64, (u64, u64)>,
@@ -118,8 +107,8 @@ impl Scheduler {
         };
         if let Some(claim) = link.claim {
             let claim = Claim { relay: false, ..claim };
-            self.finished_claim =
-                (claim.phase == Phase::Served).then_some((claim, last_ms + FINISHED_CLAIM_LIFETIME_MS));
+            self.finished_claim = (claim.phase == Phase::Served)
+                .then_some((claim, last_ms + self.durations.finished_claim_lifetime_ms));
             self.claim_number = self.claim_number.wrapping_add(1);
         }
         self.version += 1;
@@ -127,7 +116,7 @@ impl Scheduler {
 
     pub fn record_received(&mut self, id: u64, now_ms: u64) {
         if let Some((last_ms, streaming_since_ms)) = self.activity.get_mut(&id)
-            && now_ms >= std::mem::replace(last_ms, now_ms) + STALL_MS
+            && now_ms >= std::mem::replace(last_ms, now_ms) + self.durations.stall_ms
         {
             *streaming_since_ms = now_ms;
             self.version += u64::from(self.links.values().filter(|link| link.is_uplink).count() > 1);
@@ -145,7 +134,7 @@ impl Scheduler {
         let get_deadline_ms = |(other_id, turn): (u64, Turn)| match turn {
             Turn::Holding(start_ms) => Some(self.get_stall_ms(other_id, start_ms)),
             Turn::Waiting(other_since_ms, polled_ms) if (other_since_ms, other_id) < (since_ms, id) => {
-                Some(polled_ms.max(self.last_release_ms) + WAITER_LIFETIME_MS)
+                Some(polled_ms.max(self.last_release_ms) + self.durations.waiter_lifetime_ms)
             }
             _ => None,
         };
@@ -193,7 +182,7 @@ impl Scheduler {
             let (Turn::Holding(start_ms), (last_ms, streaming_since_ms)) = (turn, self.activity[&id]) else {
                 return None;
             };
-            let is_streaming = last_ms > start_ms && now_ms < last_ms + STALL_MS;
+            let is_streaming = last_ms > start_ms && now_ms < last_ms + self.durations.stall_ms;
             is_streaming.then_some((streaming_since_ms.max(start_ms), id))
         };
         let own_rank = self.links.get(&id).and_then(|link| rank_holder((id, link.turns[kind as usize])));
@@ -229,7 +218,7 @@ impl Scheduler {
     pub fn collect_crew(&self, now_ms: u64) -> Crew {
         let mut crew = Crew { has_seen_claim: true, departure_ms: u64::MAX, ..Crew::default() };
         for (id, link) in self.links.iter().filter(|(_, link)| !link.is_uplink && !link.is_peer_archive) {
-            let departure_ms = self.activity[id].0 + DEPARTURE_MS;
+            let departure_ms = self.activity[id].0 + self.durations.departure_ms;
             if now_ms < departure_ms {
                 crew.has_seen_claim &= link.seen_claim_number == self.claim_number;
                 crew.departure_ms = crew.departure_ms.min(departure_ms);
@@ -262,7 +251,7 @@ impl Scheduler {
     }
 
     fn get_stall_ms(&self, id: u64, start_ms: u64) -> u64 {
-        self.activity[&id].0.max(start_ms) + STALL_MS + 2 * self.links[&id].round_trip_ms
+        self.activity[&id].0.max(start_ms) + self.durations.stall_ms + 2 * self.links[&id].round_trip_ms
     }
 
     fn has_reader(&self, writer_id: u64) -> bool {

@@ -14,16 +14,7 @@ use self::meter::{MIN_LOCAL_BYTES_PER_S, RateMeter};
 use self::probe::Probe;
 use self::window::{Sample, Window};
 use super::config::SessionConfig;
-
-/// The keep-alive interval while a request is open or the link is local, and that of an idle uplink.
-const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
-pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 40_000;
-
-/// The shortest keep-alive interval, while a response is postponed.
-const POSTPONED_ACK_INTERVAL_MS: u64 = 1_000;
-
-/// A session ends when a keep-alive is this late. A satellite stall can last 70 s.
-const SILENCE_MARGIN_MS: u64 = 90_000;
+use crate::tuning::LinkDurations;
 
 /// A receiver acknowledges after this many bytes, which is less than the smallest window, and at the end of a response.
 pub const ACK_INTERVAL_BYTES: u64 = 3 << 10;
@@ -38,9 +29,6 @@ const LOCAL_ACK_INTERVAL_BYTES: u64 = 64;
 /// Shorter writes are not timed, since the peer's CPU time would outweigh their time on the link.
 const MIN_TIMED_LENGTH: u64 = 1 << 10;
 
-/// The peer's CPU time for the first write after a pause, which is not counted as time on the link.
-const PROCESSING_ALLOWANCE_MS: u64 = 25;
-
 /// The bytes that the round trip of a TLS handshake carries, at least.
 const HANDSHAKE_LENGTH: u64 = 700;
 
@@ -50,9 +38,6 @@ const MAX_FAST_HANDSHAKE_MS: u64 = HANDSHAKE_LENGTH * 1_000 / MIN_LOCAL_BYTES_PE
 /// Most responses end before their link is measured, and until then get the compact encoding. That yields about 1 MB/s on
 /// a core, so among this many links it is slower than any local link.
 const MIN_CAMP_LINK_COUNT: usize = 8;
-
-/// The handshake alone takes longer than this on a link of 20 kB/s.
-pub const MAX_CAMP_ROUND_TRIP_MS: u64 = 30;
 
 /// From this window on, a local link is limited by CPU time rather than by bytes.
 const MIN_BULK_WINDOW_BYTES: u64 = 64 << 10;
@@ -79,6 +64,7 @@ impl From<&SessionConfig> for DeclaredClass {
 
 #[derive(Debug)]
 pub struct Link {
+    durations: LinkDurations,
     declared: DeclaredClass,
     /// Whether the link is an uplink by the latest measurement of either side.
     measured: Option<bool>,
@@ -122,9 +108,10 @@ struct TimedWrite {
 }
 
 impl Link {
-    pub fn new(config: &SessionConfig, is_archive: bool, now_ms: u64) -> Self {
+    pub fn new(config: &SessionConfig, is_archive: bool, durations: LinkDurations, now_ms: u64) -> Self {
         let presumed = is_archive != config.is_peer_archive && config.round_trip_ms > MAX_FAST_HANDSHAKE_MS;
         let mut link = Self {
+            durations,
             declared: DeclaredClass::None,
             measured: None,
             presumed,
@@ -172,8 +159,8 @@ impl Link {
 
     /// Whether the link has been measured as local, or is one of many with a short round trip, as on a camp's Wi-Fi.
     pub fn is_known_local(&self) -> bool {
-        let is_in_camp =
-            self.local_link_count >= MIN_CAMP_LINK_COUNT && self.min_round_trip_ms <= MAX_CAMP_ROUND_TRIP_MS;
+        let is_in_camp = self.local_link_count >= MIN_CAMP_LINK_COUNT
+            && self.min_round_trip_ms <= self.durations.max_camp_round_trip_ms;
         !self.is_uplink() && (self.measured.is_some() || is_in_camp)
     }
 
@@ -248,7 +235,11 @@ impl Link {
     }
 
     pub fn record_received(&mut self, length: usize, now_ms: u64) {
-        self.window.record_received(length as u64, now_ms.saturating_sub(self.last_received_ms));
+        self.window.record_received(
+            length as u64,
+            now_ms.saturating_sub(self.last_received_ms),
+            &self.durations,
+        );
         self.received_bytes += length as u64;
         self.last_received_ms = now_ms;
     }
@@ -274,7 +265,8 @@ impl Link {
     /// Makes an acknowledgement due after a short silence, while this side postpones a response. The peer would
     /// otherwise take the link for stalled, and ask another device for the same data.
     pub fn report_postponement(&mut self, now_ms: u64) {
-        self.is_ack_due |= self.is_uplink() && now_ms >= self.last_sent_ms + POSTPONED_ACK_INTERVAL_MS;
+        self.is_ack_due |=
+            self.is_uplink() && now_ms >= self.last_sent_ms + self.durations.postponed_ack_interval_ms;
     }
 
     /// Makes an acknowledgement due if the peer has timed any of the bytes since the last.
@@ -305,8 +297,11 @@ impl Link {
         let acked_bytes = acked_bytes.clamp(self.acked_bytes, self.sent_bytes);
         let new_bytes = acked_bytes - std::mem::replace(&mut self.acked_bytes, acked_bytes);
         // Without a measurement, a probe only repeats the test of the handshake.
-        let max_round_trip_ms =
-            if self.measured.is_some() { MAX_CAMP_ROUND_TRIP_MS } else { MAX_FAST_HANDSHAKE_MS };
+        let max_round_trip_ms = if self.measured.is_some() {
+            self.durations.max_camp_round_trip_ms
+        } else {
+            MAX_FAST_HANDSHAKE_MS
+        };
         if self.probe.record_ack(acked_bytes, max_round_trip_ms, now_ms) && self.record_class(false) {
             (self.meter, self.in_flight, self.window) =
                 (RateMeter::default(), VecDeque::new(), Window::new(false));
@@ -325,15 +320,15 @@ impl Link {
                 delay_ms,
                 min_round_trip_ms: self.min_round_trip_ms,
             };
-            self.window.record_sample(&sample, self.is_uplink(), now_ms);
+            self.window.record_sample(&sample, self.is_uplink(), &self.durations, now_ms);
         }
-        let earliest_ack_ms = first_sent_ms + self.min_round_trip_ms + PROCESSING_ALLOWANCE_MS;
+        let earliest_ack_ms = first_sent_ms + self.min_round_trip_ms + self.durations.processing_allowance_ms;
         let busy_ms =
             now_ms.saturating_sub(std::mem::replace(&mut self.last_ack_ms, now_ms).max(earliest_ack_ms));
         let working_ms = self.working_ms.min(busy_ms);
         self.working_ms -= working_ms;
         self.meter
-            .record_ack(new_bytes, busy_ms - working_ms)
+            .record_ack(new_bytes, busy_ms - working_ms, &self.durations)
             .filter(|is_uplink| self.record_class(*is_uplink))
     }
 
@@ -344,11 +339,11 @@ impl Link {
 
     /// The time at which the session times out, and the length of the silence then.
     pub fn get_timeout_ms(&self) -> (u64, u64) {
-        let silence_ms = self.get_keep_alive_interval_ms() + SILENCE_MARGIN_MS;
+        let silence_ms = self.get_keep_alive_interval_ms() + self.durations.silence_margin_ms;
         let start_ms =
             self.busy_since_ms.filter(|_| self.is_uplink()).unwrap_or(0).max(self.last_received_ms);
         // A request that starts late in a silence does not extend it.
-        let max_silence_ms = IDLE_KEEP_ALIVE_INTERVAL_MS + SILENCE_MARGIN_MS;
+        let max_silence_ms = self.durations.idle_keep_alive_interval_ms + self.durations.silence_margin_ms;
         (start_ms + silence_ms, silence_ms).min((self.last_received_ms + max_silence_ms, max_silence_ms))
     }
 
@@ -358,9 +353,9 @@ impl Link {
 
     fn get_keep_alive_interval_ms(&self) -> u64 {
         if self.is_uplink() && self.busy_since_ms.is_none() {
-            IDLE_KEEP_ALIVE_INTERVAL_MS
+            self.durations.idle_keep_alive_interval_ms
         } else {
-            KEEP_ALIVE_INTERVAL_MS
+            self.durations.keep_alive_interval_ms
         }
     }
 }

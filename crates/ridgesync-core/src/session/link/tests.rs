@@ -7,6 +7,7 @@ fn create_link(is_peer_archive: bool, round_trip_ms: u64) -> Link {
     Link::new(
         &SessionConfig { round_trip_ms, ..SessionConfig::new(DeviceId(1), is_peer_archive, true) },
         false,
+        LinkDurations::DEFAULT,
         0,
     )
 }

@@ -41,7 +41,11 @@ impl RepairShare {
         let latest = list_latest_repairs(state, store, hub)?;
         let repairs: Vec<Dot> = latest.iter().copied().filter(|dot| !peer_stored.contains(*dot)).collect();
         let mut claims = hub.lock_repair_claims();
-        let (claimed, session_count) = claims.collect_claimed(hub.id, now.monotonic_ms);
+        let (claimed, session_count) = claims.collect_claimed(
+            hub.id,
+            state.settings().tuning.serve.repair_claim_lifetime_ms,
+            now.monotonic_ms,
+        );
         let unclaimed = repairs.iter().copied().filter(|dot| !claimed.contains(*dot));
         let max_count =
             inputs.get_tuning().max_undivided_repair_count.min(unclaimed.clone().count() + SHARE_COUNT);
@@ -83,7 +87,11 @@ pub fn find_owed_repairs(inputs: &Inputs<'_>, scope: &BoardSet, cut: &DotSet) ->
 pub fn claim_early_share(Inputs { state, store, hub, now, .. }: &Inputs<'_>) -> Result<DotSet, StoreError> {
     let repairs = list_latest_repairs(state, *store, hub)?;
     let mut claims = hub.lock_repair_claims();
-    let (claimed, _) = claims.collect_claimed(hub.id, now.monotonic_ms);
+    let (claimed, _) = claims.collect_claimed(
+        hub.id,
+        state.settings().tuning.serve.repair_claim_lifetime_ms,
+        now.monotonic_ms,
+    );
     let share = limit_share(
         *store,
         repairs.into_iter().filter(|dot| !claimed.contains(*dot)).take(EARLY_SHARE_COUNT),

@@ -28,17 +28,8 @@ use crate::{BoardSet, Delivery, DotSet};
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 
-/// A response of relay data that waits for memory checks this often.
-const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
-
-/// A request whose response another session is encoding checks this often.
-const SHARED_TRANSFER_INTERVAL_MS: u64 = 300;
-
 /// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
 const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
-
-/// No request overtakes one that has waited this much longer.
-const MAX_HEAD_START_MS: u64 = 20_000;
 
 #[derive(Default)]
 pub struct Reply {
@@ -91,7 +82,7 @@ impl Reply {
             _ => 0,
         };
         let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
-        let start_ms = since_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64;
+        let start_ms = since_ms as i64 - link_ms.min(inputs.get_tuning().serve.max_head_start_ms) as i64;
         let is_owed = !peer.owed_repairs.is_empty();
         // The leading part of an upload precedes the first request.
         let (start_offset, start_count) = if peer.is_uploading {
@@ -244,7 +235,10 @@ impl Reply {
             && inputs.hub.get_planned_bytes().get_total() >= inputs.get_tuning().max_planned_bytes;
         if lacks_memory {
             channel.link.report_postponement(inputs.now.monotonic_ms);
-            channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
+            channel.wait_until(
+                inputs.now.monotonic_ms + inputs.get_tuning().serve.memory_check_interval_ms,
+                inputs.now,
+            );
         }
         lacks_memory
     }
@@ -275,7 +269,10 @@ impl Reply {
                 )?
                 else {
                     channel.link.report_postponement(inputs.now.monotonic_ms);
-                    channel.wait_until(inputs.now.monotonic_ms + SHARED_TRANSFER_INTERVAL_MS, inputs.now);
+                    channel.wait_until(
+                        inputs.now.monotonic_ms + inputs.get_tuning().serve.shared_transfer_interval_ms,
+                        inputs.now,
+                    );
                     return Ok(false);
                 };
                 // Entries were evicted during the planning. A newer view follows.

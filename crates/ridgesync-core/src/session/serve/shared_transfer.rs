@@ -19,9 +19,6 @@ use crate::store::StoreError;
 const MAX_OVERLAP_DIVISOR: u64 = 8;
 const MIN_ALLOWED_OVERLAP_COUNT: u64 = 64;
 
-/// A group that shares a transfer waits this long after its start for the uploads of all members.
-const MAX_UPLOAD_WAIT_MS: u64 = 20_000;
-
 /// A request's part in a group.
 pub struct Membership {
     pub group: Arc<TransferGroup>,
@@ -66,14 +63,15 @@ impl Membership {
 
 /// Whether several members of `group` have waited so long that the CPU must be scarce.
 pub fn is_sharing_due(inputs: &Inputs<'_>, group: &Arc<TransferGroup>) -> bool {
-    let min_wait_ms = inputs.get_tuning().min_shared_wait_ms;
+    let min_wait_ms = inputs.get_tuning().serve.min_shared_wait_ms;
     inputs.now.monotonic_ms >= group.start_ms + min_wait_ms
         && (Arc::strong_count(group) > 1 || min_wait_ms == 0)
 }
 
 /// Whether the transfer of `group` should wait until it can include the entries of further members.
 pub fn awaits_uploads(inputs: &Inputs<'_>, group: &TransferGroup) -> bool {
-    Arc::strong_count(&group.uploads) > 1 && inputs.now.monotonic_ms < group.start_ms + MAX_UPLOAD_WAIT_MS
+    Arc::strong_count(&group.uploads) > 1
+        && inputs.now.monotonic_ms < group.start_ms + inputs.get_tuning().serve.max_upload_wait_ms
 }
 
 /// Closes `group` and encodes its transfer, unless the response should be steps. If there is one, `plan` gets the

@@ -10,7 +10,7 @@ use crate::store::peer_cache::CacheKey;
 const WAIT_BYTES_PER_ENTRY: u64 = 64;
 const MAX_WAIT_BYTES: u64 = 512 << 10;
 
-/// Behind a longer upload, a response waits for [`Tuning::max_urgent_delay_ms`](crate::Tuning::max_urgent_delay_ms), and on an uplink for
+/// Behind a longer upload, a response waits for [`ServeDurations::max_urgent_delay_ms`](crate::tuning::ServeDurations::max_urgent_delay_ms), and on an uplink for
 /// this many bytes at most.
 const SHORT_WAIT_BYTES: u64 = 40 << 10;
 
@@ -61,7 +61,7 @@ impl CutUploads {
             .saturating_mul(received_count.saturating_add(remaining_count).max(1))
             / received_count.max(1);
         let response_bytes = MAX_WAIT_BYTES.min(wait.entry_count.saturating_mul(WAIT_BYTES_PER_ENTRY));
-        let timeout_ms = inputs.get_tuning().max_urgent_delay_ms + channel.link.get_min_round_trip_ms();
+        let timeout_ms = inputs.get_tuning().serve.max_urgent_delay_ms + channel.link.get_min_round_trip_ms();
         upload_bytes < response_bytes.min(reduce_limit(response_bytes))
             || ((received_bytes < reduce_limit(SHORT_WAIT_BYTES)
                 || (!channel.link.is_uplink() && cut_count == 0))

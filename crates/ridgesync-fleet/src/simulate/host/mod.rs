@@ -78,6 +78,9 @@ pub fn open_replica(
         let counts = [Some(1), Some(1), Some(8), config.min_coalesced_count];
         config.min_coalesced_count = counts[environment.derive_seed((usize::MAX, 0)) as usize % counts.len()];
     }
+    if options.random_durations {
+        config.tuning = config.tuning.with_random_durations(options.seed);
+    }
     Replica::open(config, store)
 }
 

@@ -1,7 +1,14 @@
-//! The thresholds that choose between the protocol's paths.
+//! The thresholds that choose between the protocol's paths, and its durations.
 
-/// The defaults suit a fleet of thousands. No promise depends on them, so randomized tests draw small ones, which let a
-/// small fleet reach every [`ProtocolPath`](crate::ProtocolPath).
+mod durations;
+
+pub use self::durations::{
+    AlertDurations, AnnounceDurations, FetchDurations, LinkDurations, MeetingDurations, ReplicaDurations,
+    ServeDurations, TurnDurations,
+};
+
+/// The defaults suit a fleet of thousands. No promise depends on the thresholds, so randomized tests draw small ones, which
+/// let a small fleet reach every [`ProtocolPath`](crate::ProtocolPath).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tuning {
     /// A response that spans this many archived entries is long: it can take seconds on an uplink.
@@ -34,20 +41,24 @@ pub struct Tuning {
     /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned. Those on
     /// the peers' active boards get shorter as they approach the same amount.
     pub max_planned_bytes: usize,
-    /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the first
-    /// has waited this long. With 0, a single request takes that path too.
-    pub min_shared_wait_ms: u64,
-    /// After a full disk has prevented the translation of an earlier release's entries, the next attempt waits until the disk
-    /// has more space, and at most this long.
-    pub translation_retry_s: u64,
-    /// The longest time for which a short response on the active boards waits for a bulk transfer.
-    pub max_urgent_delay_ms: u64,
-    /// An idle uplink that is not declared is measured again after this long, and then at growing intervals.
-    pub first_probe_interval_ms: u64,
-    /// A live session asks for the history of a marked board at most this often.
-    pub history_retry_ms: u64,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
+    /// Keep-alives, flow control and the measurement of a link's class.
+    pub link: LinkDurations,
+    /// The timers of a session as a whole.
+    pub meeting: MeetingDurations,
+    /// The turns that a tablet's sessions take to download.
+    pub turns: TurnDurations,
+    /// How long a requester waits for other sources.
+    pub fetch: FetchDurations,
+    /// How long a sender postpones and orders responses.
+    pub serve: ServeDurations,
+    /// How often a session sends what no request asks for.
+    pub announce: AnnounceDurations,
+    /// The exchange and the clock of alerts.
+    pub alerts: AlertDurations,
+    /// The delays and lifetimes of the replica's tasks.
+    pub replica: ReplicaDurations,
 }
 
 impl Default for Tuning {
@@ -66,12 +77,15 @@ impl Default for Tuning {
             max_backlog_count: 3_000,
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
-            min_shared_wait_ms: 1_000,
-            translation_retry_s: 600,
-            max_urgent_delay_ms: 1_500,
-            first_probe_interval_ms: 10_000,
-            history_retry_ms: 60_000,
             max_unsummarized_notice_count: 16,
+            link: LinkDurations::DEFAULT,
+            meeting: MeetingDurations::DEFAULT,
+            turns: TurnDurations::DEFAULT,
+            fetch: FetchDurations::DEFAULT,
+            serve: ServeDurations::DEFAULT,
+            announce: AnnounceDurations::DEFAULT,
+            alerts: AlertDurations::DEFAULT,
+            replica: ReplicaDurations::DEFAULT,
         }
     }
 }
@@ -97,14 +111,29 @@ impl Tuning {
             max_set_range_count: choose(7, [1, 4, default.max_set_range_count]),
             max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
-            // A small value would let one slow link use up another's meeting, which delivery checks do not allow for.
-            max_planned_bytes: default.max_planned_bytes,
-            min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
-            translation_retry_s: default.translation_retry_s,
-            max_urgent_delay_ms: choose(20, [0, default.max_urgent_delay_ms as usize, 100]) as u64,
-            first_probe_interval_ms: default.first_probe_interval_ms,
-            history_retry_ms: default.history_retry_ms,
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
+            serve: ServeDurations {
+                min_shared_wait_ms: choose(10, [0, default.serve.min_shared_wait_ms as usize, 0]) as u64,
+                max_urgent_delay_ms: choose(20, [0, default.serve.max_urgent_delay_ms as usize, 100]) as u64,
+                ..default.serve
+            },
+            // A small `max_planned_bytes` would let one slow link use up another's meeting, which delivery checks do not allow for.
+            ..default
+        }
+    }
+
+    /// Replaces each duration that has a range by a value of that range, as `seed` says.
+    pub fn with_random_durations(self, seed: u64) -> Self {
+        Self {
+            link: self.link.draw_durations(seed),
+            meeting: self.meeting.draw_durations(seed),
+            turns: self.turns.draw_durations(seed),
+            fetch: self.fetch.draw_durations(seed),
+            serve: self.serve.draw_durations(seed),
+            announce: self.announce.draw_durations(seed),
+            alerts: self.alerts.draw_durations(seed),
+            replica: self.replica.draw_durations(seed),
+            ..self
         }
     }
 }
