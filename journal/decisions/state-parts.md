@@ -90,3 +90,19 @@ reach the whole store and state: what became private is each task's progress, th
 
 A script did the mechanical part from a table of each method's owner, so it could be run again on others' changes. `fleet campaign --seeds 40` printed the same
 output before and after. The only intended difference is that a flush which breaks an invariant fails with `StoreError::InvariantViolated` instead of `Io`.
+
+## Durations
+
+The core had 83 constants of times outside its test modules, and `Tuning` had five durations, of which the simulator varied two. Now `Tuning` has 70 in eight groups,
+and 66 of them have a range. 21 constants remain: those of formats, those that the replay of an event reads, clock tolerances, the limits of alerts, and one
+estimate. A replay under another value would give another state, and a restart can change `Tuning`.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When they vary | With `--random-durations` | In `Tuning::from_seed`, they would have changed the course of every seed that CI and the tests pin. |
+| The draw | The default, either end, or a uniform value, from a hash of the seed and the field's name | With one bit position each, as the thresholds have, every new field needs a free position, and 64 bits do not suffice. |
+| Dependent values | Ranges that do not overlap, such as a keep-alive of at most 10 s and a departure of at least 12 s | Deriving one from the other would hide the default. |
+
+The ranges are judgements, mostly a tenth to four times the default. With them 500 direct seeds, 400 with seasons, 200 without direct meetings, 30 with backlogs and 200
+with repeated requests and alerts passed at the first attempt, so the variation has found nothing yet. Those runs preceded the ranges of three durations. Which of the timers those runs reach is not measured.
+Without the option, `fleet campaign --seeds 40` printed the same output as before.
