@@ -63,8 +63,12 @@ Seed 143 passes with it, also with a budget of 140 kB, which had left 2,988 deli
 ## A wrong clock and a restart
 
 The proof that an own copy is the retry lasted for one run. Storing it alone would be wrong with right clocks: a backup that has the first commit can be restored after another backup has committed the retry.
-So it is stored under a *lineage*, which a restart keeps and a restore does not. The node reads that from the inode number and the change time of a file. Moving whole directories back and forth, or a file system
-that returns to a later snapshot after an earlier one, keeps the lineage. The later copy then counts in that history.
+So it is stored under a *lineage*, which a restart keeps and a restore does not. The node reads that from the inode number and the change time of a file. A move keeps both, so a directory that was moved back
+made its first commit void. A rename sets a directory's change time but not its modification time, so a start now checks that for each directory above the file. A false alarm, as after `chmod`, only leaves the choice to the clocks.
+A file that is created in the moved directory before the start hides the move.
+
+A file system that returns to a later snapshot after an earlier one still keeps the lineage, and that is an expected failure. No local rule seems to fix it. In one history a device commits A at 10:00, is rolled back, commits B at 9:00
+by its clock, and restarts. In the other it commits B at 9:00, is rolled back, commits A at 10:00, and is rolled forward. Its files and inodes are then equal, and the first commits differ. A rule can only choose which history is wrong.
 
 ## Requests of 0.3.0
 
@@ -101,11 +105,30 @@ With redirections and base snapshots, seeds 300 to 4,299 of each test passed but
 2. **A retry from a slow clock, and a second restore.** A device commits copy A at 10:00, is restored, and commits B at 9:00 by its clock. A backup of that is restored. In the other history it commits B at 9:00, is backed up,
    is restored to the earlier backup, commits A at 10:00, and is restored to the later one. The entries and the last directory are equal, and the first commits differ.
 
-An independent model tester accepted both, and rejected a third argument, so this stays an open bug:
+An independent model tester accepted both, and rejected a third argument, which had been used for this bug:
 
 **A retry that a tablet has only inside a snapshot.** The snapshot lacks the values and keys that the retry overwrote, so two histories that differ in those give the tablet the same bytes. It needs a device that has had them.
 A new archive is one, since it refills its log from the authors. But so is a relay that has the board's whole history in its log, and a retry that only adds needs just its amounts.
-Neither a download of that history nor a notice with the amounts was built.
+
+## A retry inside a snapshot
+
+The log already replaces a marked board once it covers that board. So the tablet now fetches the gap, and no rule for boards is new.
+
+| option | result |
+|---|---|
+| Subtract a retry that only adds | Not built. It is a second way to change a board, and a request with one `set` still needs the history. |
+| A `CatchUp` from the empty cut | Rejected on paper. It sends only up to a cut that the sender covers on the whole scope. After retention the history is with its authors, who keep their own entries for good, and none of them has a cut. |
+| The whole entries of the gap | Rejected on paper. A gap has the entries of all boards, and relays keep old ones only trimmed. |
+| Send only if that closes the gap | Rejected on paper. The parts of two peers would not add up. |
+| **`Slices`: whatever the peer covers of these dots on these boards** | Chosen. Each frame is coverage, so nothing arrives twice unless it expires again. |
+
+It follows the request for snapshots, which are shorter. In the test with a 20,000-letter item, the first meeting with a peer that has a part takes over 10 kB, and the next under 2 kB. A tablet without a mark sends nothing.
+The request's size in a fleet of 4,000 writers was not measured.
+
+Unverified boards and lost versions use it too. Provisional ids do not, since translation needs the whole entries of all boards, nor does a rebase. Relays do not carry expired history for a marked board, so the tablet
+must meet its holders. A board whose history has lost a part keeps even a retry that only adds.
+
+My first tests proved nothing: the peer had left the board with an unarchived head, so it still served its retained snapshot.
 
 ## Left
 
