@@ -375,11 +375,7 @@ fn an_archive_retracts_the_mark_of_a_move_that_a_late_released_departure_has_end
             let slot = view.boards()[&winning].get_slot(b"task").unwrap().parse();
             let marked = Vec::from_iter(slot.lost_moves.list_marks().map(|(board, _)| board));
             let context = format!("device {device}, has_facts {has_facts}, has_write_off {has_write_off}");
-            assert_eq!(
-                (marked, view.notices().count()),
-                (vec![losing], usize::from(has_write_off)),
-                "{context}"
-            );
+            assert_eq!((marked, view.excluded_dots().count_dots()), (vec![losing], 0), "{context}");
         }
     }
 }

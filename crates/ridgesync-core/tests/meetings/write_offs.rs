@@ -685,5 +685,5 @@ fn the_tombstones_of_an_expiry_by_release_0_4_are_no_lost_versions() {
     let view = fleet.replicas[ARCHIVE].view();
     let slot = view.boards()[&board].slots().find(|slot| slot.id() == "task").unwrap().parse();
     let tombstone_count = slot.content.fields.iter().filter(|field| field.value == ValueRef::Null).count();
-    assert_eq!((tombstone_count, view.notices().count()), (2, 1));
+    assert_eq!((tombstone_count, view.excluded_dots().count_dots()), (2, 0));
 }
