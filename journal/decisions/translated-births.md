@@ -92,8 +92,26 @@ a mixture, for example a task with a supply's counter, and concurrent creates ar
 | 0.3.0, upgraded while clients wrote | 12 | 1,961 | | 69 | 1 |
 | 0.3.0, 0.5.0 | 6 | 997 | 78 | 18 | 3 |
 
-One of the four was a lost edit, and is fixed: it went to a deleted namesake whose values a repair had removed. In the other three, release 0.3.0 moved a task to a board whose slot had, or had had, a namesake, and an
-edit there went to the other of the two. They were read, but not reduced to cases. The items that are hidden at a device's first read were not traced.
+One of the four was a lost edit, and is fixed: it went to a deleted namesake whose values a repair had removed. Further fleets showed these causes:
+
+| cause | outcome |
+|---|---|
+| A slot of 0.3.0 shows the greater incarnation, whatever the stamps of the creates. A create after a delete starts one, and so does a move to a board that its transaction vacates. | Fixed: the operation's incarnation ranks first (`edit_follows_greater_incarnation`). A delete has none, so it recognizes only those of a create or an exchange. |
+| One transaction moves A onto its namesake B, and sets a field of B. | No fix exists. Release 0.3.0 wrote the same bytes as for an edit of A before the move. |
+| One transaction sets a field of A, and moves it onto a namesake with a greater incarnation. | No fix exists. Release 0.3.0 dropped the value before it wrote the entry. |
+
+Runs with 0.5.0 differ for one seed, so both builds started on copies of one archive's directory, with 60 ids:
+
+| written by | fleets | items | wrong without the fix | with it | not ambiguous, without | with it |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | 24 | 3,088 | 62 | 57 | 8 | 4 |
+| 0.3.0, 0.5.0 | 12 | 1,971 | 44 | 40 | 7 | 3 |
+
+One ambiguous item became wrong. Of the last seven, four were read and have the second cause. One difference was not reproduced: in one run of 0.5.0, a move and an edit went to a deleted namesake.
+
+*Hidden at the first read.* Six fleets that were upgraded while clients wrote had ten such items. Five had been deleted and were moved later, which the count ignores; in the two that were read, the delete is the task's latest key that the device has.
+One was the loser of two concurrent creates on one board. Four were on provisional tablets, and three of those showed a namesake instead. That is `provisional_repair_hides_task`: the tablet's repair joins a slot in which two tasks have merged.
+It is open, and no code was tried. No rule can assign an edit in such a slot, but the tablet could withhold its repair and list both tasks as pending.
 
 ## What kept devices provisional
 
@@ -119,14 +137,34 @@ An edit whose arrival is written off became an item of its own whenever any entr
 has moved, so it now goes to the only task with its id.
 
 Two cases remain. With several such tasks, or for an edit that 0.3.0 wrote, two histories can have the same surviving entries and different right answers, so no rule is exact. And an archive that had the move
-has translated the edit before any write-off existed. One dot then has two contents, and a late reissue cannot join them: `late_reissue_splits_archives`.
+has translated the edit before any write-off existed. One dot then has two contents (`late_reissue_splits_archives`).
 
 | option | verdict |
 |---|---|
 | Each archive repairs all tasks of an id when a namesake's slot appears | Built. The archives then agreed, but showed the edit on both items. They still differed if the operation was a delete. Not kept. |
 | Translate again when the reissue arrives | The original bytes are gone, and tablets hold the first translation and can refill an archive with it. Not built. |
 | Hold the edit back until the reissue arrives | It may never arrive, and the write-off exists to end that wait. Not built. |
-| The archive that had the move issues a notice with its translation, which boards apply in place of any other | Probably exact. It needs the exclusion and the snapshot tags of void copies for a second purpose. Not built. |
+| The archive that had the move issues a notice with its translation | It leaves a fleet with one archive wrong, where the author reissues the move. Not built. |
+| Keep the original bytes of each guess, and publish the second translation | A table is lost with its archive, and a field in the entry changes every codec model. A notice would hold whole tasks. Not built. |
+| **Each device with a whole log attributes the translated operations again once a reissue is visible, and issues a `Redirection` where the birth differs** | Chosen. Logs keep their bytes, and boards, snapshots and transfers treat it like the redirection of a void item. |
+
+Only an operation whose birth translation has chosen is attributed again. It has no facts, or it is an edit that still names its missing arrival. A user's later edit or move of the resulting item follows it. A delete follows only if
+the create was lost too, since the user may otherwise have deleted one of two items. Of two notices for one operation, that with more reissued arrivals in the causal past counts. A reissued create or move of such a task costs one pass over
+the log in each run, in steps. That was not measured.
+
+Two attempts failed:
+
+- I redirected an archive's substitute create, but not its repairs. In one of 15 scenarios the archive then never became idle, probably because a repair's values made an orphan whose next create was redirected again.
+  Now an archive's entries on an item are redirected together, and only if no other operation stays on it.
+- A move whose values fit no task of its source went to the only task that they fit. But a move of 0.3.0 also carries the values that its destination showed, so 24 fleets had 150 wrong items instead of 61. The rule now needs an empty destination.
+
+### What a redirection does not join
+
+These are reasoned, and have no case:
+
+- Without a reissue nothing is redirected. If the only archive that had the move is destroyed, its translation can reach one archive through a tablet, while another has guessed.
+- A translated delete names no arrival, and no translated operation has an incarnation. If only those told the task from a namesake on that board, the second attribution repeats the guess.
+- A move that went to a namesake has that task's values, and keeps them.
 
 ## Limits
 

@@ -118,11 +118,12 @@ impl<'a> Exclusion<'a> {
 
     /// The create whose item gets the operation on `key` that the entry `dot` has on `board`, if that is another.
     fn find_target(self, dot: Dot, board: BoardId, key: ItemKey<'_>) -> Option<RedirectionTarget> {
-        let mut redirections = self.index.list_redirections(key.id);
-        let (_, redirection, _) = redirections.find(|(id, redirection, write)| {
+        let redirections = self.index.list_redirections(key.id).filter(|(id, redirection, write)| {
             (redirection.dot, write.board, write.birth) == (dot, board, key.birth) && self.dots.contains(*id)
-        })?;
-        Some(redirection.target)
+        });
+        redirections
+            .max_by_key(|(_, redirection, _)| redirection.cause)
+            .map(|(_, redirection, _)| redirection.target)
     }
 
     /// The writes that boards apply to the item of `key` in place of a void one.

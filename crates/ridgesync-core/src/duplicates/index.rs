@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 
-use super::redirection::RedirectionTarget;
 use super::{ItemWrite, Redirection, RequestCopy, list_correction_hashes};
 use crate::entry::RequestHash;
 use crate::items::{Birth, BoardState, ItemKey, Slot};
@@ -122,7 +121,7 @@ impl CopyIndex {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.groups.is_empty() && self.lost_version_ids.is_empty()
+        self.groups.is_empty() && self.redirections.is_empty() && self.lost_version_ids.is_empty()
     }
 
     pub fn contains(&self, dot: Dot) -> bool {
@@ -159,7 +158,10 @@ impl CopyIndex {
 
     /// `dots` without the redirections whose void copy is not among them.
     pub fn remove_early_redirections(&self, dots: DotSet) -> DotSet {
-        let early = self.redirections.iter().filter(|(_, other)| !dots.contains(other.target.void_dot));
+        let early = self
+            .redirections
+            .iter()
+            .filter(|(_, other)| other.get_copies().is_some_and(|[void_dot, _]| !dots.contains(void_dot)));
         dots.difference(&early.map(|(id, _)| *id).collect())
     }
 
@@ -190,11 +192,10 @@ impl CopyIndex {
         }
         let void_dots = DotSet::from_iter(void_dots);
         let applied = self.redirections.iter().filter(|(_, redirection)| {
-            let RedirectionTarget { void_dot, counted_dot, .. } = redirection.target;
             is_in_cut(redirection.dot)
-                && void_dots.contains(void_dot)
-                && is_in_cut(counted_dot)
-                && !void_dots.contains(counted_dot)
+                && redirection.get_copies().is_none_or(|[void_dot, counted_dot]| {
+                    void_dots.contains(void_dot) && is_in_cut(counted_dot) && !void_dots.contains(counted_dot)
+                })
         });
         void_dots.union(&applied.map(|(id, _)| *id).collect()).union(&self.lost_version_ids)
     }
@@ -206,7 +207,7 @@ impl CopyIndex {
             .iter()
             .filter_map(|ranks| Some(&ranks[..ranks.iter().position(|rank| rank.dot == dot)?]));
         let ranks = BTreeSet::from_iter(lower.flatten().copied().filter(|rank| !rank.is_correction));
-        let counted = self.redirections.get(&dot).map(|redirection| redirection.target.counted_dot);
+        let counted = self.redirections.get(&dot).and_then(|redirection| Some(redirection.get_copies()?[1]));
         ranks.into_iter().map(|rank| rank.dot).chain(counted)
     }
 

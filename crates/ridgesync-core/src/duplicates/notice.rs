@@ -30,7 +30,7 @@ pub enum Notice {
         /// The entry.
         dot: Dot,
     },
-    /// Some operations are on the items of a copy, which differ from those of another copy.
+    /// Some operations belong to other items than they name, because of a void copy or a reissue.
     Redirection(Arc<Redirection>),
     /// Moves or repairs have copied versions from written-off entries.
     LostVersions(Arc<LostVersions>),

@@ -2,6 +2,8 @@
 //!
 //! A create takes the next birth that its author knows to be free, so two copies can create different items. Other creates can
 //! have the void birth too. So the item that an operation means follows from its causal past, and a notice reports it.
+//!
+//! The same notice corrects a translation that a reissue has outdated.
 
 use std::collections::BTreeMap;
 
@@ -9,27 +11,36 @@ use serde::{Deserialize, Serialize};
 
 use super::{ItemWrite, MAX_LISTED_ID_COUNT, RequestCopy, WriteKind};
 use crate::entry::Exemption;
-use crate::items::{Birth, Effect, ItemKey, SliceOperation, parse_slice};
+use crate::items::{
+    Birth, Effect, ItemKey, Reattribution, SUBSTITUTE_CREATE_STAMP, SliceOperation, parse_slice,
+};
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, Entry, EntryRef, Stamp};
 
-/// Says that some operations of an entry are on items that a copy has created. While that copy is void and another counts,
-/// boards apply them to the items of the latter.
+/// Says that boards apply some operations of an entry to the items with another birth.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Redirection {
     pub(super) dot: Dot,
     stamp: Stamp,
+    pub(super) cause: RedirectionCause,
     pub(super) target: RedirectionTarget,
     /// At most [`MAX_LISTED_ID_COUNT`] items, each with its id and its void birth.
     pub(super) writes: Vec<ItemWrite>,
 }
 
+/// Of the redirections of one operation, that with the greatest cause counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum RedirectionCause {
+    /// The operations were translated without some of these reissued arrivals. This applies in every cut with their entry.
+    LateArrivals { count: u32 },
+    /// They are on items that one copy has created. This applies while that copy is void and the other counts.
+    VoidCopy { void_dot: Dot, counted_dot: Dot },
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RedirectionTarget {
-    pub void_dot: Dot,
     /// The stamp that the void create writes.
     pub void_stamp: Stamp,
-    pub counted_dot: Dot,
     /// The birth and the incarnation in the create that counts.
     pub birth: Birth,
     pub incarnation: Stamp,
@@ -43,6 +54,8 @@ pub(crate) struct VoidCreate {
     board: BoardId,
     /// The stamps of the entries of the void copy and of the one that counts.
     entry_stamps: [Stamp; 2],
+    void_dot: Dot,
+    counted_dot: Dot,
     target: RedirectionTarget,
 }
 
@@ -76,13 +89,36 @@ struct Arrival<'a> {
 }
 
 impl Redirection {
+    pub(crate) fn from_reattribution(found: &Reattribution<'_>) -> Self {
+        let (entry, birth, operations) = (found.entry, found.birth, found.operations.iter());
+        Self {
+            dot: entry.dot,
+            stamp: entry.stamp,
+            cause: RedirectionCause::LateArrivals { count: found.arrival_count },
+            target: RedirectionTarget {
+                void_stamp: SUBSTITUTE_CREATE_STAMP,
+                birth,
+                incarnation: Stamp::ZERO,
+            },
+            writes: operations.map(|(board, operation)| ItemWrite::new(entry, *board, operation)).collect(),
+        }
+    }
+
+    /// The void copy and the one that counts, if those are its cause.
+    pub(super) fn get_copies(&self) -> Option<[Dot; 2]> {
+        match self.cause {
+            RedirectionCause::LateArrivals { .. } => None,
+            RedirectionCause::VoidCopy { void_dot, counted_dot } => Some([void_dot, counted_dot]),
+        }
+    }
+
     /// Stands for this notice among the dots that boards exclude. No writer reaches its sequence number.
     pub(super) fn compute_id(&self) -> Dot {
         Dot::new(self.dot.writer, Dot::MAX_SEQUENCE - (compute_hash(self) as u32 >> 1))
     }
 
     pub(crate) fn is_valid(&self) -> bool {
-        [self.dot, self.target.void_dot, self.target.counted_dot].into_iter().all(Dot::is_valid)
+        self.get_copies().into_iter().flatten().chain([self.dot]).all(Dot::is_valid)
             && self.writes.iter().all(|write| write.id.is_some())
     }
 
@@ -115,13 +151,9 @@ impl VoidCreate {
                 birth: write.birth,
                 board: write.board,
                 entry_stamps: [void.stamp, counted.1.stamp],
-                target: RedirectionTarget {
-                    void_dot,
-                    void_stamp: write.stamp,
-                    counted_dot: counted.0,
-                    birth: other.birth,
-                    incarnation,
-                },
+                void_dot,
+                counted_dot: counted.0,
+                target: RedirectionTarget { void_stamp: write.stamp, birth: other.birth, incarnation },
             })
         };
         void.list_creates().filter_map(describe_create).collect()
@@ -162,7 +194,7 @@ pub(crate) fn find_redirections<P: CausalPast>(
         arrivals_by_key.entry(create.get_key()).or_default().push(Arrival {
             board: create.board,
             stamp: create.target.void_stamp,
-            entry: (create.target.void_dot, create.entry_stamps[0]),
+            entry: (create.void_dot, create.entry_stamps[0]),
             is_create: true,
             origin: Origin::Void(create),
         });
@@ -177,14 +209,20 @@ pub(crate) fn find_redirections<P: CausalPast>(
             let counted = log.get(&create.get_counted_key()).map_or(&[][..], Vec::as_slice);
             if !is_delete || is_only_item(entry.dot, create, counted, past)? {
                 let writes = operations.iter().map(|(board, other)| ItemWrite::new(*entry, *board, other));
-                redirected.entry((entry.dot, entry.stamp, create.target)).or_default().push(writes.collect());
+                let cause =
+                    RedirectionCause::VoidCopy { void_dot: create.void_dot, counted_dot: create.counted_dot };
+                redirected
+                    .entry((entry.dot, entry.stamp, cause, create.target))
+                    .or_default()
+                    .push(writes.collect());
             }
         }
     }
-    let redirections = redirected.iter().flat_map(|(&(dot, stamp, target), items)| {
+    let redirections = redirected.iter().flat_map(|(&(dot, stamp, cause, target), items)| {
         items.chunks(MAX_LISTED_ID_COUNT).map(move |items| Redirection {
             dot,
             stamp,
+            cause,
             target,
             writes: items.concat(),
         })
@@ -263,11 +301,10 @@ fn is_only_item<P: CausalPast>(
 ) -> Result<bool, P::Error> {
     for (entry, operations) in counted {
         if operations.iter().any(|(_, operation)| operation.effect.is_delete())
-            && (entry.dot == create.target.void_dot
-                || past.follows(delete, (entry.dot, entry.stamp))? == Some(true))
+            && (entry.dot == create.void_dot || past.follows(delete, (entry.dot, entry.stamp))? == Some(true))
         {
             return Ok(true);
         }
     }
-    Ok(past.follows(delete, (create.target.counted_dot, create.entry_stamps[1]))? == Some(false))
+    Ok(past.follows(delete, (create.counted_dot, create.entry_stamps[1]))? == Some(false))
 }

@@ -13,7 +13,7 @@ use super::{
 use crate::{BoardId, Stamp};
 
 /// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
-pub(super) const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
+pub(crate) const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
 
 /// Calls `visit` with each slot of `boards` that has changed since `earlier`.
 pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: impl FnMut(BoardId, &Slot)) {

@@ -139,21 +139,44 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             (_, facts) => facts.is_some_and(|facts| (facts.ended_move, Some(board)) == event.key.rank()),
         };
         let is_located = |event: &&BoardEvent| self.items[&event.item].is_located(board, &self.past);
-        let item = (self.select_item(arrivals.clone().filter(is_named), board))
-            .or_else(|| self.select_item(self.list_occupants(board).filter(has_kind), board))
-            .or_else(|| self.select_item(arrivals.clone().filter(is_located), board))
-            .or_else(|| self.select_item(arrivals.clone(), board));
+        let slot = (board, operation.incarnation);
+        let item = (self.select_item(arrivals.clone().filter(is_named), slot))
+            .or_else(|| self.select_item(self.list_occupants(board).filter(has_kind), slot))
+            .or_else(|| self.select_item(arrivals.clone().filter(is_located), slot))
+            .or_else(|| self.select_item(arrivals.clone(), slot));
+        let own_item = (Birth::from_released_create(board, operation.incarnation), board);
         match (item, content) {
             // A correction of release 0.5 left the other task's create stamp, and its stamps on equal values.
             (Some(item), Some(content))
                 if content.get_stamp(SHARED_FIELD).is_none() && !self.fits_content(item, content) =>
             {
                 let seen = arrivals.filter(|event| self.past.contains(event.entry));
-                self.select_by_values(seen.map(|event| event.item).chain([item]), content).unwrap_or(item)
+                let item = self
+                    .select_by_values(seen.map(|event| event.item).chain([item]), content)
+                    .unwrap_or(item);
+                // A move also has the values of an item that its destination showed.
+                let is_unmixed =
+                    matches!(operation.effect, Effect::MoveOut { to, .. } if !self.shows_item(to));
+                if !is_unmixed || self.fits_content(item, content) {
+                    return item;
+                }
+                // The task's arrival can be written off, and its create too.
+                let has_create = self.items.values().any(|history| history.has_create(content.created));
+                self.find_only_task(operation, Some(content)).unwrap_or(if has_create {
+                    item
+                } else {
+                    own_item
+                })
             }
-            _ => (item.or_else(|| self.find_only_task(operation, content)))
-                .unwrap_or_else(|| (Birth::from_released_create(board, operation.incarnation), board)),
+            _ => item.or_else(|| self.find_only_task(operation, content)).unwrap_or(own_item),
         }
+    }
+
+    /// Whether an entry in the causal past has brought `item` to `board`.
+    pub fn has_arrival(&self, item: ItemId, board: BoardId) -> bool {
+        let mut arrivals =
+            self.list_events(board).filter(|event| event.item == item && event.brings_values());
+        arrivals.any(|event| self.past.contains(event.entry))
     }
 
     /// Whether the author, who has the key of `event`, has it from there. Without a shared slot it has no other source.
@@ -176,7 +199,7 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
                 && history.is_located(board, &self.past)
                 && !history.has_former_birth(&self.past)
         });
-        self.select_item(located, board)
+        self.select_item(located, (board, Stamp::ZERO))
     }
 
     /// The task whose values `content` shows, if it has any of another task than `winner`.
@@ -244,8 +267,12 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             !is_shared
                 || (self.past.contains(event.entry) && !self.items[&event.item].has_former_birth(&self.past))
         });
-        let current = seen.scan(false, |is_replaced, event| {
-            let was_replaced = std::mem::replace(is_replaced, event.kind == EventKind::Sighting);
+        let mut later_entry = None;
+        let current = seen.scan(false, move |is_replaced, event| {
+            // An arrival in the transaction of a departure has started an incarnation.
+            let is_exchange = later_entry.replace(event.entry) == Some(event.entry) && !event.brings_values();
+            let was_replaced =
+                std::mem::replace(is_replaced, event.kind == EventKind::Sighting || is_exchange);
             (!was_replaced && event.kind != EventKind::Removal).then_some(event)
         });
         // A repair can have removed a deleted item's values before a move with addresses has brought another.
@@ -257,11 +284,26 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         })
     }
 
-    /// The item whose values a slot on `board` shows after `arrivals`.
+    /// How well the item of `event` fits a slot on `board` that shows `incarnation`, which is 0 if the operation has none. A greater
+    /// incarnation replaces all values, whatever their stamps. A create or a move starts one, and its task keeps it.
+    fn rank_incarnation(&self, event: &BoardEvent, (board, incarnation): (BoardId, Stamp)) -> (bool, bool) {
+        let (history, (birth, origin)) = (&self.items[&event.item], event.item);
+        let is_created_with = |incarnation| birth == Birth::from_released_create(origin, incarnation);
+        if incarnation == Stamp::ZERO {
+            let has_incarnation = birth != Birth::Unknown && !is_created_with(Stamp::ZERO);
+            return (false, has_incarnation && history.is_located(board, &self.past));
+        }
+        (
+            event.key.stamp == incarnation || event.incarnation == incarnation,
+            is_created_with(incarnation) || history.has_arrival_at(incarnation),
+        )
+    }
+
+    /// The item whose values a slot on `board` shows with `incarnation` after `arrivals`.
     fn select_item<'e>(
         &self,
         arrivals: impl Iterator<Item = &'e BoardEvent> + Clone,
-        board: BoardId,
+        slot @ (board, _): (BoardId, Stamp),
     ) -> Option<ItemId> {
         let first = arrivals.clone().next()?.item;
         if arrivals.clone().all(|event| event.item == first) {
@@ -271,7 +313,7 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             let history = &self.items[&event.item];
             let created = history.find_created(&self.past);
             (
-                (self.past.contains(event.entry), created),
+                (self.past.contains(event.entry), self.rank_incarnation(event, slot), created),
                 (event.kind == EventKind::AddressedArrival).then_some(event.key.stamp),
                 Vec::from_iter(history.list_values_at(created)),
                 (history.is_located(board, &self.past), event.key.stamp, event.item),

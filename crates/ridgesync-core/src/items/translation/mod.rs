@@ -9,6 +9,7 @@
 
 mod attribution;
 mod former_births;
+mod late_arrivals;
 mod namesakes;
 mod origins;
 mod provisional;
@@ -18,6 +19,7 @@ use std::collections::BTreeMap;
 
 use foldhash::{HashMap, HashSet};
 
+pub(crate) use self::late_arrivals::{Reattribution, find_reattributions};
 use self::namesakes::translate_namesakes;
 use self::origins::{Origins, hash_id};
 pub use self::provisional::{ProvisionalSlots, Relabeling};

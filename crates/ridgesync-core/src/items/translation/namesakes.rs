@@ -73,8 +73,7 @@ impl<'a> Namesakes<'a, '_, '_> {
                 Effect::Delete { .. }
                     if operation.birth == Birth::Unknown && has_succession(operations, board) => {}
                 effect if effect.is_maintenance() => repairs.push(logged),
-                _ => translated
-                    .push((board, self.assign_item(operation, self.identify_item(board, operation)))),
+                _ => translated.push((board, self.translate_edit(board, operation))),
             }
         }
         translated.extend(
@@ -84,6 +83,21 @@ impl<'a> Namesakes<'a, '_, '_> {
         // A slice has one operation for each key. The first is that of a client.
         translated.sort_by_key(|(board, operation)| (*board, operation.birth));
         translated.dedup_by_key(|(board, operation)| (*board, operation.birth));
+        translated
+    }
+
+    /// The translation of the edit or the delete `operation` on `board`. If the log lacks the arrival that it names, the result
+    /// [may be misattributed](SliceOperation::may_be_misattributed), and an edit keeps that name.
+    fn translate_edit(&self, board: BoardId, operation: &SliceOperation<'a>) -> SliceOperation<'a> {
+        let mut translated = self.assign_item(operation, self.identify_item(board, operation));
+        let lacks_arrival = operation.facts.is_some_and(|facts| {
+            let mut events = self.attribution.list_events(board);
+            facts.ended_move != Stamp::ZERO
+                && events.all(|event| event.key.rank() != (facts.ended_move, Some(board)))
+        });
+        if lacks_arrival && translated.birth != Birth::Unknown {
+            translated.facts = operation.facts.filter(|_| !operation.effect.is_delete());
+        }
         translated
     }
 

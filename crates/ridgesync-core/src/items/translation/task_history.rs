@@ -99,6 +99,14 @@ impl<'a> TaskHistory<'a> {
         self.created.contains_key(&stamp)
     }
 
+    /// Whether it has been created or moved with `stamp`.
+    pub fn has_arrival_at(&self, stamp: Stamp) -> bool {
+        self.keys
+            .range((stamp, Some(BoardId::default()))..)
+            .next()
+            .is_some_and(|((other, _), _)| *other == stamp)
+    }
+
     /// Whether `entry` has its create with `stamp`.
     pub fn is_created_by(&self, stamp: Stamp, entry: EntryId) -> bool {
         self.created.get(&stamp).is_some_and(|sources| sources.contains(&entry))

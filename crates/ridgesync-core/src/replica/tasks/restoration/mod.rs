@@ -2,14 +2,16 @@
 //! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
 //! that work for which its boards suffice.
 
+mod late_arrivals;
 pub mod lost_versions;
 mod redirections;
 mod released_acceptances;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::late_arrivals::LateArrivalSearch;
 use self::lost_versions::exclude_lost_versions;
-use self::redirections::RedirectionSearch;
+use self::redirections::{RedirectionSearch, issue_redirections};
 use self::released_acceptances::{build_acceptance_repairs, list_reopened_items};
 use super::lost_moves::MoveCheck;
 use super::repair::ImmediateRepair;
@@ -50,6 +52,7 @@ pub struct SlotRestoration {
     /// Whether archived entries were not visible at the last examination.
     was_behind: bool,
     search: Option<LogSearch>,
+    late_arrivals: LateArrivalSearch,
     /// Tablets have it too.
     redirections: RedirectionSearch,
 }
@@ -103,7 +106,9 @@ impl SlotRestoration {
         if self.write_offs != *staging.state.notices().applied_write_offs() {
             self.reset(staging.state.notices().applied_write_offs().clone());
         }
-        Ok(exclude_lost_versions(staging, repair)?
+        let notices = self.late_arrivals.find_notices(staging)?;
+        Ok(issue_redirections(staging, repair, notices)?
+            || exclude_lost_versions(staging, repair)?
             || self.examine_changed_slots(staging, repair, move_check, now)?
             || self.restore_slots(staging, repair, now)?)
     }

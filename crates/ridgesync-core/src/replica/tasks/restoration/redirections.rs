@@ -58,14 +58,8 @@ impl RedirectionSearch {
         entries.sort_by_key(|entry| (entry.stamp, entry.dot));
         let past = LoggedPast::new(&staging.state, &staging.store, entries);
         let redirections = find_redirections(creates, entries, &past)?.into_iter();
-        let is_new = record_notices(
-            staging,
-            redirections.map(|redirection| Notice::Redirection(Arc::new(redirection))).collect(),
-        )?;
-        if is_new && replace_boards(staging)? {
-            repair.run_step(staging)?;
-        }
-        Ok(is_new)
+        let notices = redirections.map(|redirection| Notice::Redirection(Arc::new(redirection))).collect();
+        issue_redirections(staging, repair, notices)
     }
 
     /// Begins the search again if other creates are void.
@@ -135,6 +129,19 @@ impl RedirectionSearch {
     fn has_birth(&self, key: ItemKey<'_>, is_void: bool) -> bool {
         self.births.get(key.id).is_some_and(|births| births.contains(&(key.birth, is_void)))
     }
+}
+
+/// Records `notices`, and replaces their boards if it can. Returns whether any is new.
+pub fn issue_redirections(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    notices: BTreeSet<Notice>,
+) -> Result<bool, StoreError> {
+    let is_new = record_notices(staging, notices)?;
+    if is_new && replace_boards(staging)? {
+        repair.run_step(staging)?;
+    }
+    Ok(is_new)
 }
 
 struct LoggedPast<'a> {
