@@ -157,9 +157,9 @@ class Run:
             for (_, other), titles in self.created_titles.items():
                 if other == item.split("~")[0]:
                     self.ambiguous_titles |= {name for name in titles if board in self.title_boards[name]}
+            self.ambiguous_titles.add(title)
             self.ambiguous_titles |= {
-                title,
-                *(self.value_titles.get(value, title) for value in fields.values()),
+                self.value_titles[value] for value in fields.values() if value in self.value_titles
             }
 
     def set_clock(self, node: Node) -> None:

@@ -85,6 +85,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [retention](decisions/retention.md) | History is evicted for room, never for age alone, and the neighborhood's goes last. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
+| [sdk](decisions/sdk.md) | No foreign code runs on a node's thread. Logs pass a bounded queue, and Kotlin's coroutines wrap the blocking calls with a cancellation token. Saving a peer is explicit. |
 | [second-copies](decisions/second-copies.md) | Second copies come first |
 | [session-streams](decisions/session-streams.md) | Prioritized streams, and the components of a session. |
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
