@@ -67,8 +67,10 @@ So it is stored under a *lineage*, which a restart keeps and a restore does not.
 made its first commit void. A rename sets a directory's change time but not its modification time, so a start now checks that for each directory above the file. A false alarm, as after `chmod`, only leaves the choice to the clocks.
 A file that is created in the moved directory before the start hides the move.
 
-A file system that returns to a later snapshot after an earlier one still keeps the lineage, and that is an expected failure. No local rule seems to fix it. In one history a device commits A at 10:00, is rolled back, commits B at 9:00
+A file system that returns to a later snapshot after an earlier one still keeps the lineage, and that is a stated limit. In one history a device commits A at 10:00, is rolled back, commits B at 9:00
 by its clock, and restarts. In the other it commits B at 9:00, is rolled back, commits A at 10:00, and is rolled forward. Its files and inodes are then equal, and the first commits differ. A rule can only choose which history is wrong.
+The lineage chooses the second, although its clocks are right: ranking by clocks alone would fix it, and break the first. Trusting only a lineage that a detected restore has begun would fix it for a device that
+was never restored by copying, and break the first only after a rollback. That was not built.
 
 ## Requests of 0.3.0
 

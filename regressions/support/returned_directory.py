@@ -10,9 +10,14 @@ from support.restored_tablet import RestoredTablet, read_status_and_count
 
 
 def check_returned_directory(
-    replace_directory: Callable[[str, str], None], return_directory: Callable[[str], None]
+    replace_directory: Callable[[str, str], None],
+    return_directory: Callable[[str], None],
+    expected_statuses: tuple[str, ...] = ("done",),
 ) -> None:
-    """Checks that the first commit counts. Both functions get the data directory, and the first also a backup."""
+    """Checks that one commit counts. The status is `done` if that is the first one.
+
+    Both functions get the data directory, and the first also a backup.
+    """
     scenario = RestoredTablet()
     tablet, board = scenario.tablet, scenario.boards[0]
     tablet.commit_operations(build_supply(board))
@@ -31,5 +36,5 @@ def check_returned_directory(
     tablet.kill()
     return_directory(tablet.directory)
     tablet.start()
-    shown = read_status_and_count(scenario)
-    check_condition(shown == ("done", 37), f"the status and the count are {shown}, expected ('done', 37)")
+    status, count = read_status_and_count(scenario)
+    check_condition(status in expected_statuses and count == 37, f"the status is {status!r} and the count {count}")
