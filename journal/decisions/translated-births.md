@@ -97,6 +97,7 @@ One of the four was a lost edit, and is fixed: it went to a deleted namesake who
 | cause | outcome |
 |---|---|
 | A slot of 0.3.0 shows the greater incarnation, whatever the stamps of the creates. A create after a delete starts one, and so does a move to a board that its transaction vacates. | Fixed: the operation's incarnation ranks first (`edit_follows_greater_incarnation`). A delete has none, so it recognizes only those of a create or an exchange. |
+| An edit or a delete by this release named the later arrival of a slot that 0.3.0 had merged, since such a slot has no mark. A chance failure of another case showed it. | Fixed: a slot with a second arrival names none (`edit_of_merged_slot_reaches_hidden_task`). The numbers below are without this fix. |
 | One transaction moves A onto its namesake B, and sets a field of B. | No fix exists. Release 0.3.0 wrote the same bytes as for an edit of A before the move. |
 | One transaction sets a field of A, and moves it onto a namesake with a greater incarnation. | No fix exists. Release 0.3.0 dropped the value before it wrote the entry. |
 
@@ -107,7 +108,7 @@ Runs with 0.5.0 differ for one seed, so both builds started on copies of one arc
 | 0.3.0 | 24 | 3,088 | 62 | 57 | 8 | 4 |
 | 0.3.0, 0.5.0 | 12 | 1,971 | 44 | 40 | 7 | 3 |
 
-One ambiguous item became wrong. Of the last seven, four were read and have the second cause. One difference was not reproduced: in one run of 0.5.0, a move and an edit went to a deleted namesake.
+One ambiguous item became wrong. Of the last seven, four were read and have the second cause. In one fleet of 0.5.0, a move and an edit went to a deleted namesake without the fix, and not with it in 12 runs. Which rule corrects that was not traced.
 
 *Hidden at the first read.* Six fleets that were upgraded while clients wrote had ten such items. Five had been deleted and were moved later, which the count ignores; in the two that were read, the delete is the task's latest key that the device has.
 One was the loser of two concurrent creates on one board. Four were on provisional tablets, and three of those showed a namesake instead. That is `provisional_repair_hides_task`: the tablet's repair joins a slot in which two tasks have merged.

@@ -295,8 +295,12 @@ impl<'a> Transaction<'a> {
                 true => provisional.as_ref().and_then(SlotData::location).map(|key| key.stamp),
                 false => own_slot.and_then(|slot| slot.parse().find_winning_move(board)),
             };
-            // A slot that has merged two tasks has no arrival of its own.
-            let facts = (!provisional.is_some_and(|slot| slot.has_merged_items())).then(|| OperationFacts {
+            // A slot that has merged two tasks has no arrival of its own. Release 0.3 has left no mark of a merge, only a
+            // second arrival. The values of a move identify its task.
+            let is_move = item.board.is_some_and(|target| target != board);
+            let is_merged =
+                |slot: SlotData<'_>| slot.has_merged_items() || (slot.tallies.task_balance > 1 && !is_move);
+            let facts = (!provisional.is_some_and(is_merged)).then(|| OperationFacts {
                 has_suffix: item.source.is_some_and(|(_, slot)| slot.has_suffix()),
                 ended_move: ended_move.unwrap_or_default(),
             });
