@@ -325,12 +325,18 @@ impl StoreWriter {
         let database_length = self
             .prepare_commit(records.len())
             .map_err(|error| CommitFailure { error, is_recoverable: false })?;
+        let reserved_length = self.reserve.length;
+        self.reserve_checkpoint_space(database_length)
+            .map_err(|error| CommitFailure { error, is_recoverable: false })?;
         let mut is_recoverable = false;
         let result = self.write(|connection, _| {
             let result = connection.prepare_cached("COMMIT")?.execute([]);
             is_recoverable = result.as_ref().is_err_and(is_commit_recoverable);
             Ok(result.map(drop)?)
         });
+        if self.reserve.length > reserved_length {
+            drop(self.reserve.truncate(reserved_length));
+        }
         result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
         (self.committed, self.database_length) = (self.staged.clone(), database_length);
@@ -358,6 +364,19 @@ impl StoreWriter {
             return Err(StoreError::Full);
         }
         Ok(database_length)
+    }
+
+    /// On a full disk, adds to the reserve what the database will grow by, up to `database_length`. A commit that fitted
+    /// only in the write-ahead log could never be copied, and so would keep all further writes out.
+    fn reserve_checkpoint_space(&mut self, database_length: u64) -> Result<(), StoreError> {
+        if !self.is_full || self.is_recovering {
+            return Ok(());
+        }
+        let length = self.reserve.length + database_length.saturating_sub(self.database_length);
+        match self.reserve.allocate(length) {
+            Err(error) if is_space_error(&error) => Err(StoreError::Full),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn begin_recovery(&mut self) -> DiskResult<()> {
