@@ -364,7 +364,7 @@ impl Components {
             self.advance_lifecycle(inputs);
             self.report_meeting(inputs);
             self.poll_probe(inputs);
-        } else if self.peer.is_synced || self.poll_serving_timeout(inputs) {
+        } else if (self.peer.is_synced && self.alerts.is_delivered()) || self.poll_serving_timeout(inputs) {
             return Err(StoreError::Full.into());
         }
         Ok(())

@@ -96,6 +96,11 @@ impl AlertExchange {
         self.receiver.poll_scope(Tier::Carried, (is_paused, true), inputs, channel);
     }
 
+    /// Whether the peer has stored this side's records. It does not ask for them, so its `Synced` does not show that.
+    pub fn is_delivered(&self) -> bool {
+        self.sender.is_confirmed()
+    }
+
     /// Whether the meeting may end.
     pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
         self.receiver.is_settled() && self.sender.is_settled(inputs)

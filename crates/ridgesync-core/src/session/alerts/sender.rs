@@ -105,8 +105,12 @@ pub(super) struct Sender {
 impl Sender {
     /// A listener's records precede its `Synced`. A dialer's could still be in flight when it reports the meeting complete.
     pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
-        self.has_reached_targets
-            && !(inputs.config.is_dialer && self.unconfirmed.front().is_some_and(|batch| batch.is_awaited))
+        if inputs.config.is_dialer { self.is_confirmed() } else { self.has_reached_targets }
+    }
+
+    /// Whether the peer has confirmed the records that this side had at the session's start.
+    pub fn is_confirmed(&self) -> bool {
+        self.has_reached_targets && !self.unconfirmed.front().is_some_and(|batch| batch.is_awaited)
     }
 
     pub fn record_received(&mut self, batch: &AlertBatch, inputs: &Inputs<'_>) {
