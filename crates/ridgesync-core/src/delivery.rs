@@ -75,8 +75,8 @@ pub enum Delivery {
     JoinServed,
     /// The boards that a device other than their creator has written on.
     ForeignWrites(crate::state::ForeignWrites),
-    /// The peer needs a later snapshot than a carried one that has this many archived entries.
-    SnapshotRejected(u64),
+    /// The peer needs a later snapshot than a carried one with these entries.
+    SnapshotRejected(DotSet),
     /// Bounds on the stamps that some archived entries have written.
     StampBounds(crate::items::stamp_bounds::BoundedCut),
     /// The first names of boards.

@@ -118,8 +118,8 @@ fn ingest_delivery(
             added if added.dots.is_empty() || state.role().is_archive() => Ok(()),
             added => staging.record(RemoteEvent::ForeignWritesLearned(added)),
         },
-        Delivery::SnapshotRejected(entry_count) => {
-            staging.state.record_rejected_snapshot(entry_count);
+        Delivery::SnapshotRejected(dots) => {
+            staging.state.record_rejected_snapshot(dots);
             Ok(())
         }
         Delivery::Expired(cut) => staging.record(RetentionEvent::ExpiryLearned(Cut::find_within(cut))),

@@ -147,9 +147,8 @@ pub(super) fn observe_request(
     channel: &mut Channel,
 ) {
     if let Request::Snapshots(request) = request {
-        let entry_count =
-            inputs.state.snapshot_needs().find_rejected_entry_count(&request.held_boards, &request.held_cut);
-        channel.deliveries.extend(entry_count.map(Delivery::SnapshotRejected));
+        let dots = inputs.state.snapshot_needs().find_rejected_dots(&request.held_boards, &request.held_cut);
+        channel.deliveries.extend(dots.map(Delivery::SnapshotRejected));
     }
     let Request::CatchUp(CatchUp { scope, from, purpose, .. }) = request else { return };
     match purpose {

@@ -194,7 +194,9 @@ impl RelayBudget<'_> {
             if self.state.retention.find_recent_cut().is_subset(peer_visible) {
                 kept = kept.difference(&self.state.snapshot_needs().find_outdated_snapshots(&kept));
             }
-            if Some(self.count_archived_dots(peer_visible)) > self.state.snapshots.rejected_entry_count() {
+            if Some(self.count_archived_dots(peer_visible))
+                > self.state.snapshot_needs().count_rejected_entries()
+            {
                 kept = kept.difference(&self.state.snapshot_needs().find_rejected_snapshots(&kept));
             }
             if self.state.is_stale_gateway() && self.state.replacements.get_min_cut().is_subset(peer_visible)

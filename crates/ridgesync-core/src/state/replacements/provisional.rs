@@ -86,7 +86,10 @@ impl State {
             return Default::default();
         };
         let later = DotRange { writer: dot.writer, first: dot.sequence, last: Dot::MAX_SEQUENCE };
-        (boards.intersection(provisional), self.archived().difference(&DotSet::from_iter([later])))
+        // A staged snapshot can have entries that are not yet known to be archived.
+        let cuts = self.snapshots.list_staged_cuts(provisional);
+        let held_cut = cuts.fold(self.archived().to_dots(), |union, cut| union.union(cut));
+        (boards.intersection(provisional), held_cut.difference(&DotSet::from_iter([later])))
     }
 }
 

@@ -87,9 +87,9 @@ pub(crate) struct Snapshots {
     /// The joining boards whose last piece in this run had [`StagingOptions::is_from_holder`].
     #[serde(skip)]
     holder_boards: BoardSet,
-    /// The most archived entries of a carried snapshot in place of which a peer has asked for a later one, in this run.
+    /// The entries of the latest carried snapshot in place of which a peer has asked for a later one, in this run.
     #[serde(skip)]
-    rejected_entry_count: Option<u64>,
+    rejected_dots: Option<DotSet>,
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
     index: Arc<OnceLock<StagedIndex>>,
@@ -144,7 +144,6 @@ impl Snapshots {
         staged: &OrdMap<BoardId, Vec<Piece>>,
         retained: &OrdMap<BoardId, Piece>,
         holder_boards: &BoardSet,
-        rejected_entry_count: Option<u64>,
     }
 
     /// The boards that have a staged snapshot, complete or not.
@@ -340,9 +339,11 @@ impl State {
         self.snapshots.holder_boards = self.snapshots.holder_boards.difference(boards).union(&held);
     }
 
-    /// Notes that a peer needs a later snapshot than a carried one with `entry_count` archived entries.
-    pub fn record_rejected_snapshot(&mut self, entry_count: u64) {
-        self.snapshots.rejected_entry_count = self.snapshots.rejected_entry_count.max(Some(entry_count));
+    /// Notes that a peer needs a later snapshot than a carried one with `dots`.
+    pub fn record_rejected_snapshot(&mut self, dots: DotSet) {
+        if Some(self.budget().count_archived_dots(&dots)) > self.snapshot_needs().count_rejected_entries() {
+            self.snapshots.rejected_dots = Some(dots);
+        }
     }
 
     /// Drops the staged and retained snapshots that [`State::accepts_snapshot_cut`] or [`State::accepts_piece`] no longer accepts.

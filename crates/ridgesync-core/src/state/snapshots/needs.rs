@@ -145,27 +145,29 @@ impl<'a> SnapshotNeeds<'a> {
         }))
     }
 
-    /// The new value of `rejected_entry_count`, if a peer asks for later snapshots of `held_boards` than at `held_cut`, and a
-    /// carried one is no later.
-    pub fn find_rejected_entry_count(&self, held_boards: &BoardSet, held_cut: &DotSet) -> Option<u64> {
-        let carried = held_boards.intersection(&self.state.budget().collect_cached_boards());
-        let counts = self
-            .state
-            .snapshots
-            .list_staged_cuts(&carried)
-            .map(|cut| self.state.budget().count_archived_dots(cut));
-        let held_count = self.state.budget().count_archived_dots(held_cut);
-        counts
-            .filter(|count| {
-                *count <= held_count && Some(*count) > self.state.snapshots.rejected_entry_count()
-            })
-            .max()
+    /// The archived entries of the latest rejected snapshot. They grow if it has entries that are archived later.
+    pub fn count_rejected_entries(&self) -> Option<u64> {
+        self.state.snapshots.rejected_dots.as_ref().map(|dots| self.state.budget().count_archived_dots(dots))
+    }
+
+    /// The entries of a newly rejected snapshot, if a peer asks for later snapshots of `held_boards` than at `held_cut`, and a
+    /// carried one is no later. Unarchived entries beyond `held_cut` are left out, since the peer may be waiting for them.
+    pub fn find_rejected_dots(&self, held_boards: &BoardSet, held_cut: &DotSet) -> Option<DotSet> {
+        let budget = self.state.budget();
+        let carried = held_boards.intersection(&budget.collect_cached_boards());
+        let (held_count, rejected_count) =
+            (budget.count_archived_dots(held_cut), self.count_rejected_entries());
+        let cuts = self.state.snapshots.list_staged_cuts(&carried);
+        cuts.map(|cut| (budget.count_archived_dots(cut), cut))
+            .filter(|(count, _)| *count <= held_count && Some(*count) > rejected_count)
+            .max_by_key(|(count, _)| *count)
+            .map(|(_, cut)| cut.intersection(&held_cut.union(self.state.archived())))
     }
 
     /// Those of `boards` whose complete staged snapshot is no later than a rejected one. A stale tablet needs all its
     /// boards at about one cut, so they are replaced together.
     pub fn find_rejected_snapshots(&self, boards: &BoardSet) -> BoardSet {
-        let Some(entry_count) = self.state.snapshots.rejected_entry_count() else {
+        let Some(entry_count) = self.count_rejected_entries() else {
             return BoardSet::default();
         };
         let groups = self.state.snapshots.group_by_cut(boards);
