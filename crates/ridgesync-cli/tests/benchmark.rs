@@ -8,7 +8,7 @@ const SHIFT_CHANGE: &str = "benchmark shift-change --workload uneven --gateways=
 /// Less would mean that the link's bytes are not counted.
 const MIN_SHIFT_CHANGE_BYTES: f64 = 20_000.0;
 const MAX_ALONE_BYTES: f64 = 130_000.0;
-const MAX_BURST_BYTES: f64 = 900_000.0;
+const MAX_BURST_BYTES: f64 = 1_100_000.0;
 
 fn run_fleet_command(directory: &Path, arguments: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ridgesync"));

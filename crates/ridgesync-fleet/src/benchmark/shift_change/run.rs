@@ -6,9 +6,11 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use ridgesync::PeerConfig;
 use serde::Serialize;
 
+use super::super::table::compute_quantile;
 use super::super::testbed::{Device, POLL_INTERVAL, Testbed, join_thread};
 use super::faults::FaultInjector;
 use super::fleet::{Archive, Fleet};
@@ -69,6 +71,9 @@ struct Observation<'a> {
     testbed: &'a Testbed,
     current_check: CurrentCheck,
     poll_interval: Duration,
+    tablet_count: usize,
+    /// The seconds of the tablets that are current so far.
+    current_times_s: Mutex<Vec<f64>>,
     /// Set once all threads exist.
     start: OnceLock<Instant>,
     is_aborted: AtomicBool,
@@ -88,6 +93,8 @@ pub(super) fn run_shift_change(
         testbed,
         current_check: CurrentCheck::new(fleet)?,
         poll_interval: POLL_INTERVAL.max(Duration::from_secs(fleet.tablets.len() as u64) / MAX_POLLS_PER_S),
+        tablet_count: fleet.tablets.len(),
+        current_times_s: Mutex::default(),
         start: OnceLock::new(),
         is_aborted: AtomicBool::new(false),
     };
@@ -122,7 +129,9 @@ pub(super) fn run_shift_change(
                 );
                 if start.elapsed() >= next_progress {
                     let bytes: u64 = links.iter().map(|link| link.sum_traffic().count_bytes()).sum();
-                    eprintln!("[{:5} s] {open_count} tablets incomplete, {bytes} B", next_progress.as_secs());
+                    let current_count = observation.current_times_s.lock().len();
+                    let counts = format!("{current_count} tablets current, {open_count} incomplete");
+                    eprintln!("[{:5} s] {counts}, {bytes} B", next_progress.as_secs());
                     next_progress += PROGRESS_INTERVAL;
                 }
                 thread::sleep(FAULT_POLL_INTERVAL);
@@ -155,6 +164,17 @@ pub(super) fn run_shift_change(
 }
 
 impl Observation<'_> {
+    /// Prints the times once every tablet is current, since the rest of a run can take longer than they did.
+    fn record_current(&self, time_s: f64) {
+        let mut times_s = self.current_times_s.lock();
+        times_s.push(time_s);
+        if times_s.len() == self.tablet_count {
+            let [p50, p99, worst] =
+                [0.5, 0.99, 1.0].map(|quantile| compute_quantile(times_s.clone(), quantile));
+            eprintln!("All tablets are current: p50 {p50:.1} s, p99 {p99:.1} s, worst {worst:.1} s");
+        }
+    }
+
     /// Dials the archives at the start, and returns once `tablet` is complete. `None` if the run is aborted.
     fn observe_tablet(&self, index: usize, tablet: &Device, link: &Link) -> Result<Option<TabletRecord>> {
         let peers = Vec::from_iter(link.list_addresses().iter().map(|address| PeerConfig {
@@ -179,6 +199,7 @@ impl Observation<'_> {
             let now = Milestone { time_s: start.elapsed().as_secs_f64(), traffic: link.sum_traffic() };
             if current.is_none() {
                 self.current_check.check_tablet(index, tablet)?;
+                self.record_current(now.time_s);
             }
             let current = *current.get_or_insert(now);
             if sessions.iter().any(|session| session.is_complete) {
