@@ -66,7 +66,7 @@ impl Reserve {
         }
     }
 
-    pub(super) fn allocate(&mut self, length: u64) -> io::Result<()> {
+    fn allocate(&mut self, length: u64) -> io::Result<()> {
         if self.length < length {
             match fs4::FileExt::allocate(&self.file, length) {
                 // Without `fallocate` the store works, with no reserve.
@@ -107,7 +107,7 @@ impl Reserve {
         self.truncate(0)
     }
 
-    pub(super) fn truncate(&mut self, length: u64) -> io::Result<()> {
+    fn truncate(&mut self, length: u64) -> io::Result<()> {
         self.length = length;
         self.file.set_len(length)
     }

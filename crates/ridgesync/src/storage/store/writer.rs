@@ -76,6 +76,15 @@ impl Drop for SpareFile {
     }
 }
 
+/// Empties the file `SPARE_FILE_NAME` when it is dropped.
+struct SpareSpace(File);
+
+impl Drop for SpareSpace {
+    fn drop(&mut self) {
+        let _ = self.0.set_len(0);
+    }
+}
+
 #[derive(PartialEq)]
 enum Medium {
     Disk,
@@ -129,7 +138,7 @@ impl StoreWriter {
             StoreError::Full => connect(LogIndex::Memory),
             _ => Err(error),
         })?;
-        let _ = open_private_file(&directory.join(SPARE_FILE_NAME));
+        drop(open_private_file(&directory.join(SPARE_FILE_NAME)).map(SpareSpace));
         let format_version = database::read_format_version(&connection)?;
         let contents = match format_version {
             Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
@@ -325,8 +334,8 @@ impl StoreWriter {
         let database_length = self
             .prepare_commit(records.len())
             .map_err(|error| CommitFailure { error, is_recoverable: false })?;
-        let reserved_length = self.reserve.length;
-        self.reserve_checkpoint_space(database_length)
+        let checkpoint_space = self
+            .reserve_checkpoint_space(database_length)
             .map_err(|error| CommitFailure { error, is_recoverable: false })?;
         let mut is_recoverable = false;
         let result = self.write(|connection, _| {
@@ -334,9 +343,7 @@ impl StoreWriter {
             is_recoverable = result.as_ref().is_err_and(is_commit_recoverable);
             Ok(result.map(drop)?)
         });
-        if self.reserve.length > reserved_length {
-            drop(self.reserve.truncate(reserved_length));
-        }
+        drop(checkpoint_space);
         result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
         (self.committed, self.database_length) = (self.staged.clone(), database_length);
@@ -366,16 +373,20 @@ impl StoreWriter {
         Ok(database_length)
     }
 
-    /// On a full disk, adds to the reserve what the database will grow by, up to `database_length`. A commit that fitted
-    /// only in the write-ahead log could never be copied, and so would keep all further writes out.
-    fn reserve_checkpoint_space(&mut self, database_length: u64) -> Result<(), StoreError> {
-        if !self.is_full || self.is_recovering {
-            return Ok(());
+    /// On a full disk, sets aside what the database will grow by, up to `database_length`. A commit that fitted only in
+    /// the write-ahead log could never be copied, and so would keep all further writes out.
+    fn reserve_checkpoint_space(&self, database_length: u64) -> Result<Option<SpareSpace>, StoreError> {
+        let length = database_length.saturating_sub(self.database_length);
+        if !self.is_full || self.is_recovering || length == 0 {
+            return Ok(None);
         }
-        let length = self.reserve.length + database_length.saturating_sub(self.database_length);
-        match self.reserve.allocate(length) {
+        let Ok(file) = open_private_file(&self.log_path.with_file_name(SPARE_FILE_NAME)) else {
+            return Ok(None);
+        };
+        let space = SpareSpace(file);
+        match fs4::FileExt::allocate(&space.0, length) {
             Err(error) if is_space_error(&error) => Err(StoreError::Full),
-            _ => Ok(()),
+            _ => Ok(Some(space)),
         }
     }
 
