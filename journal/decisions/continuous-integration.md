@@ -61,6 +61,20 @@ the write-ahead log has 3 to 13 MB when the disk is filled. The tablet gets that
 The runs of 33 s were no bug: the files, the reserve and 6 MiB exceeded the volume. Measuring the omitted updates was rejected, since the check runs after each commit and would encode them every time.
 `full_tablet_cannot_copy_its_log` and `tablet_ends_full_state_without_space` each failed 4 of 4 runs without the fixes.
 
+## New cases, repeated
+
+Each new or changed regression case ran six times, which showed two that a single run of the suite had passed.
+
+| case | cause | fix | failures before, after |
+|---|---|---|---|
+| `alert_on_full_disk` | Received data fitted in the write-ahead log but not also in the database, so the log kept all space. | A commit on a full disk first allocates the database's growth. | 10 of 60, 0 of 84 |
+| The same | A full tablet ended its session at the peer's `Synced`, with its alerts unconfirmed. | It waits for their confirmation. | 3 of 60, 0 of 84 |
+| `replayed_repair_keeps_tasks_merged` | A relay kept the number of archived entries of a rejected snapshot. If it learned only later that the archive's own repair was archived, the snapshot exceeded that number and was not replaced. | It keeps the entries, and counts them when it compares. | 7 of 24, 0 of 60 |
+
+Two first attempts failed. Keeping the rejected snapshot's whole cut failed 39 of 60 runs: it had the tablets' awaited repairs, so the good snapshot of one board counted as rejected too, and the
+request's `held_cut`, a union over its boards, then hid the other board's. Now only the entries that are archived or that the requester holds are kept. And holding the checkpoint's space in the reserve broke
+`a_quota_releases_the_reserve`, whose quota lasts while that file has any length. The session's fix and the relay's have no deterministic test, only these two cases.
+
 ## Failures that were not traced
 
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.
