@@ -48,3 +48,12 @@ The build without the window was a release build, and the other a development bu
 
 - Crew mates each download their boards' alerts from an archive, about 1.7 kB after 48 hours.
 - A relay's archived alerts for other boards reach a restored archive on an uplink only within the 1 KiB. Their sender or a holder brings the rest.
+
+## Two consequences
+
+**The catch-up's window idled a slow link.** At 2 kB/s, an upload's first window of 40 kB held the acknowledgements of the download for 20 s, and 95 s of data took 116.9 s,
+against a test's limit of 115. A side that has received for 10 s at under 8 kB/s now starts with the minimum window, and the test passes unchanged.
+
+**Closing a board hid its alert,** since a tablet left the board in the meeting that brought both. It now keeps the board until the alert is acknowledged. That does not cover an alert
+which is still behind the own tier's window (`closing_overtakes_alert`). Neither fix for that has been tried: to serve no catch-up before the own tier has reached its target, which
+can add a round trip to the main job, or to leave no board until then.

@@ -82,3 +82,10 @@ request's `held_cut`, a union over its boards, then hid the other board's. Now o
 - The six cases `progress/*empt*_relay` have probably lost their trigger, since history no longer expires by age. They need a full relay budget.
 - From 0.3.0, `tablet-loss` failed once on `dacba6ca`, with `needs_snapshots` after a complete meeting. Its directories heal in one meeting of a later build, and it has not recurred.
 - From 0.3.0, the slow campaign `coalescing` failed on seed 40 in two of three runs of late builds: one state transfer, resumed 25 times, showed nothing for over 25 windows of 30 kB. The count follows the size of the random boards (15 windows at 0.7 MB, 20 at 1.0 MB, over 25 at 1.5 MB). Whether the upgrade enlarges them is not known.
+
+## Leads without a case
+
+- Evicted history frees database pages, not disk space: a relay held 60 MB with under 1 MB free.
+- With small relay budgets, one loaded fleet took 179 s to settle, and one had open joins after 200 s. Its boards probably exceeded the budget.
+- The starvation of 151 s that release 0.5.0 showed once did not recur. The longest delay without faults was 11.9 s.
+- Four write-off cases probably no longer reach the code for substitutes, since their task now stays on its source.

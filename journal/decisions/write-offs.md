@@ -118,7 +118,7 @@ A slot has stamps but no dots, and a write-off has a dot but no stamp. The store
 |---|---|
 | The archive gives P the interval of the lost stamp, and the surviving versions in it | Refuted by that test: the archive lacks S too, as is usual after a restore. A writer's first entry also has no lower bound. |
 | A move names the dots of its values, or of the recent ones | Refuted by that test: A has no dots. |
-| P holds back each move and repair until it is archived, unless its author has tagged it with the same write-offs | Built for steps, on the branch `attempt/hold-unchecked-copies`. It costs nothing without a write-off, P did not show the value, and 43 cases of write-offs still passed. **But it breaks Saved:** after 10 days of daily meetings with A and the archive, P still lacked A's next addition on Z. Joins, rebases and entries that were archived before the notice would need further waits. |
+| P holds back each move and repair until it is archived, unless its author has tagged it with the same write-offs | Built for steps, in commit `da1ac07d`. It costs nothing without a write-off, P did not show the value, and 43 cases of write-offs still passed. **But it breaks Saved:** after 10 days of daily meetings with A and the archive, P still lacked A's next addition on Z. Joins, rebases and entries that were archived before the notice would need further waits. |
 | As above, but P checks a move whose source it stores | Not built. In a 48-hour catch-up, 4,314 of 6,930 arrivals (62%) come from other boards, and would still wait. The check alone would narrow the limit, but cannot tell a written-off value from one that a written-off repair had only carried. |
 | A dot in each version | Not built, only estimated, with `codec_accounts` on that branch. It tells the histories apart for writes from 0.6.0 on. In the first, P would list the task as pending, since neither tablet has its earlier value. |
 | **P shows the move, until the archive's report** | Kept. |
