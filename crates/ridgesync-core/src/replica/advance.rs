@@ -3,6 +3,7 @@
 use std::cell::LazyCell;
 
 use super::Replica;
+use super::unchecked_copies::find_unchecked_copies;
 use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::state::{JoinRequest, KnownCut, LoadedStep, RelayEvent, SnapshotEvent, State, VisibilityEvent};
@@ -22,6 +23,8 @@ pub(super) struct Frontier {
     /// A cut that could become visible. Its entries outside the visible cut are unarchived relay data.
     reachable: Cut,
     walker: Walker,
+    /// The entries that wait for an archive, as of the last walk.
+    unchecked: DotSet,
     /// The step count at which every known cut was within `reachable`.
     settled_step_count: Option<u64>,
     /// Dots that are not covered on the active boards: one of each known cut that could not be joined.
@@ -40,7 +43,9 @@ impl Frontier {
                 || state.whole().contains(dot)
                 || state.log().coverage().covers_dot(state.active(), dot))
         });
-        let joinable = LazyCell::new(|| state.find_joinable_dots(from, &state.find_covered(state.active())));
+        let joinable = LazyCell::new(|| {
+            state.find_joinable_dots(from, &state.find_covered(state.active())).difference(&self.unchecked)
+        });
         let mut is_settled = true;
         for KnownCut { cut, .. } in
             &state.remote().cuts()[state.remote().cuts().len().saturating_sub(new_count)..]
@@ -92,6 +97,10 @@ impl<S: Store> Replica<S> {
 
     pub(super) fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
+        let unchecked = find_unchecked_copies(state, &self.store)?;
+        if unchecked != self.frontier.unchecked {
+            self.frontier = Frontier { unchecked, ..Frontier::default() };
+        }
         if self.frontier.loaded_step.as_mut().is_some_and(|step| step.prepare_boards(state)) {
             return Ok(true);
         }
@@ -100,7 +109,12 @@ impl<S: Store> Replica<S> {
         let known_cut = self.frontier.find_joinable_cut(state, &previous);
         let reachable = match known_cut {
             Some(cut) => previous.join(cut),
-            None => self.frontier.walker.walk(&self.store, &previous, state.whole(), WALK_LIMIT)?,
+            None => self.frontier.walker.walk(
+                &self.store,
+                &previous,
+                &state.whole().difference(&self.frontier.unchecked),
+                WALK_LIMIT,
+            )?,
         };
         let added = match state.role().is_archive() {
             true => reachable.clone(),

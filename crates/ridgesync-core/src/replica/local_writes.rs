@@ -1,6 +1,7 @@
 //! What local clients change: boards, the replica set and transactions.
 
 use super::future_stamps::FutureStamps;
+use super::unchecked_copies::find_checked_tag;
 use super::{Replica, RequestOutcome};
 use crate::entry::{Exemption, RequestHash};
 use crate::error::{ReplicaError, check_limit};
@@ -239,7 +240,9 @@ impl<S: Store> Replica<S> {
         let heads = self.state.visibility().dependencies().union(&waiting);
         let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
         let exemptions = self.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
-        let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
+        let checked = find_checked_tag(&self.state, slices.iter().map(|(_, slice)| &slice[..]));
+        let header: Vec<Dot> =
+            tags.into_iter().chain(exemptions).chain(checked).chain(dependencies).collect();
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
         let entries = [Entry::new(dot, stamp, Some(&header), slices)];
         self.store.put_entries(&entries)?;

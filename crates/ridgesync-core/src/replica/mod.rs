@@ -34,6 +34,7 @@ mod retention;
 mod sharing;
 mod slot_expiry;
 mod snapshots;
+mod unchecked_copies;
 mod write_offs;
 
 use std::sync::Arc;

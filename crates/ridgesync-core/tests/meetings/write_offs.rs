@@ -595,3 +595,61 @@ fn a_move_that_only_a_written_off_one_had_followed_is_listed_as_lost() {
         assert!(matches!(conflicts[..], [Conflict::SupersededMove { to, .. }] if to == y), "{conflicts:?}");
     }
 }
+
+/// Two tablets set `fields[0]` and `fields[1]` of a task on X in one second. The archive loses both entries, and the first, which
+/// also adds 1 to Y, is written off. The tablet has X from a snapshot, and moves the task to Z. Returns a mate on Y and Z that has rebased.
+fn move_one_lost_and_one_saved_value(fields: [&str; 2]) -> (Fleet, usize) {
+    let (mut fleet, mate, other_author) = (Fleet::new(&["XY", "Z", "*", "YZ", "X"]), 3, 4);
+    let [x, y] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"a": 7, "b": 7}}]));
+    [AUTHOR, other_author].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.pass_time(60);
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let [lost_set, saved_set] =
+        fields.map(|name| json!({"op": "set", "board": x, "item": "task", "fields": {name: 8}}));
+    let add = json!({"op": "add", "board": y, "item": "supply", "counter": "count", "delta": 1});
+    let lost = fleet.commit(AUTHOR, json!([lost_set, add]));
+    fleet.commit(other_author, json!([saved_set]));
+    [AUTHOR, other_author].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.change_replica_set(TABLET, "X", "");
+    [TABLET, mate].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(mate, ARCHIVE, false);
+    assert_eq!((fleet.get_count(mate, 'Y'), fleet.get_status(mate).needs_snapshots), (Some(0), false));
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    (fleet, mate)
+}
+
+#[test]
+fn no_device_in_reach_can_tell_a_written_off_value_from_a_saved_one() {
+    let fleets = [["a", "b"], ["b", "a"]].map(move_one_lost_and_one_saved_value);
+    for device in [TABLET, ARCHIVE, fleets[0].1] {
+        let [left, right] =
+            fleets.each_ref().map(|(fleet, _)| format!("{:?}", fleet.replicas[device].store()));
+        assert!(left == right, "the stores of device {device} differ");
+    }
+}
+
+#[test]
+fn a_mate_shows_each_transaction_of_a_tablet_that_has_not_heard_of_a_write_off() {
+    let (mut fleet, mate) = move_one_lost_and_one_saved_value(["a", "b"]);
+    fleet.add(TABLET, "Z");
+    for _ in 0..10 {
+        fleet.run_meeting(TABLET, mate, true);
+        fleet.run_meeting(mate, ARCHIVE, true);
+        fleet.pass_day();
+    }
+    assert_eq!(fleet.get_count(mate, 'Z'), Some(1));
+    fleet.run_meeting(4, ARCHIVE, true);
+    fleet.run_meeting(mate, ARCHIVE, true);
+    assert_eq!(list_copies(&fleet, mate), json!({"Z": {"a": 7, "b": 8}}));
+}
+
+#[test]
+fn a_mate_that_has_rebased_never_shows_a_written_off_value() {
+    let (mut fleet, mate) = move_one_lost_and_one_saved_value(["a", "b"]);
+    fleet.run_meeting(TABLET, mate, true);
+    assert_ne!(list_copies(&fleet, mate)["Z"]["a"], 8);
+}

@@ -9,6 +9,7 @@
 mod entries;
 mod history;
 mod lossy;
+mod provenance;
 mod table;
 mod transfers;
 
@@ -76,6 +77,7 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     let boards = [&tablet_boards, &archive_boards];
     let length = transfers::measure_catch_up(boards, &later, measures_all, table)?;
     table.add_cell("upload, cut and difference", upload_length + cut_length + length);
+    provenance::measure_dots(boards, &later, table);
     if measures_all {
         transfers::measure_join(&archive_boards, table)?;
         entries::measure_catch_up(&history.cuts[0], boards, &later, table)?;
