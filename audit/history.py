@@ -162,9 +162,9 @@ class Checker:
                         continue
                     self.horizon_s = max(self.horizon_s, record.get("horizon_s", -math.inf))
                     if "copies" in record:
-                        self.tasks.check_read(
-                            context, record["shown"], record["copies"], record.get("is_archive", False)
-                        )
+                        # Damage can remove an expired value from an archive's log until another returns it.
+                        has_whole_log = record.get("is_archive", False) and device not in self.damaged
+                        self.tasks.check_read(context, record["shown"], record["copies"], has_whole_log)
                     self.check_ages(context, record.get("ages", {}), record["shown"])
                     if record["events"] is not None:
                         self.check_events(context, self.previous_reads[device], record)

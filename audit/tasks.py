@@ -103,10 +103,10 @@ class TaskChecker:
         return overwritten
 
     def check_read(
-        self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]], is_archive: bool
+        self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]], has_whole_log: bool
     ) -> None:
         for task, initial_board in self.initial_boards.items():
-            problem = self.find_problem(task, initial_board, shown, copies.get(task, []), is_archive)
+            problem = self.find_problem(task, initial_board, shown, copies.get(task, []), has_whole_log)
             require(not problem, f"{problem} in {context}")
 
     def may_withhold(self, task: str, board: str, shown: dict[str, int]) -> bool:
@@ -119,7 +119,7 @@ class TaskChecker:
         return any(location.values[index] == board for index in iterate_bits(current))
 
     def find_problem(
-        self, task: str, initial_board: str, shown: dict[str, int], copies: list[Copy], is_archive: bool
+        self, task: str, initial_board: str, shown: dict[str, int], copies: list[Copy], has_whole_log: bool
     ) -> str | None:
         certain_copies = [
             copy
@@ -150,9 +150,8 @@ class TaskChecker:
                 index for index in iterate_bits(applied) if location.values[index] is None
             )
         for copy in copies:
-            may_need_archive = (
-                not is_archive and copy.missing_fields and self.has_births and self.has_expirable_delete(task)
-            )
+            # Translation gives every task a birth, so an upgraded archive expires those of any release.
+            may_need_archive = not has_whole_log and copy.missing_fields and self.has_expirable_delete(task)
             if copy.missing_fields is not None and len(shown) >= self.board_count and not may_need_archive:
                 return f"pending: {task} lacks {copy.missing_fields}, although every board is stored,"
             for field in set(VERSION_FIELDS) - set(copy.missing_fields or []):

@@ -17,6 +17,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [api-connections](decisions/api-connections.md) | Half-closed clients, JSON memory and exact numbers. |
 | [archive-capacity](decisions/archive-capacity.md) | One transfer for a crew, and the order of work, for 2,000 catch-ups at once. |
 | [archive-planning](decisions/archive-planning.md) | Recent history in memory, for 500 catch-ups at once. |
+| [archive-writer](decisions/archive-writer.md) | What was taken off the writer thread, what a refill still costs, and why an idle node wakes. |
+| [assignments](decisions/assignments.md) | An assignment is a property of a crew's board, so it needs no new message. A tablet's follower makes its replica set match, and a sync that brings a change runs a second session. |
+| [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
 | [audit-campaigns](decisions/audit-campaigns.md) | The audit's campaigns and cases |
 | [baseline](decisions/baseline.md) | Commit `99d2743`, against which later versions are measured. |
 | [benchmark-methods](decisions/benchmark-methods.md) | How the benchmarks prepare a season and Yrs |
@@ -24,7 +27,12 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [board-labels](decisions/board-labels.md) | Labels that keep their dots, and joins that say whether to keep a closed board. |
 | [board-properties](decisions/board-properties.md) | Renaming and closing boards, and accepting conflicts. |
 | [board-replacement](decisions/board-replacement.md) | One mechanism for write-offs, void copies, provisional ids, unverified boards and stale tablets. |
+| [bundles](decisions/bundles.md) | A bundle is one frozen view of its source, and delivers only what a session with that view could. So it is safe on any device at any time, for 2.4 to 2.6 times a local meeting's bytes until current. |
+| [burst-memory](decisions/burst-memory.md) | Who holds an archive's 3.2 GB in a burst, and where its CPU time goes. Local changes removed about 0.4 GB and an estimated 5% of that time. Both targets are still missed. |
+| [burst-repairs](decisions/burst-repairs.md) | Each response ends at one of the archive's views, a second archive or the waiting tablets store the repairs, and archives replicate whole views. |
+| [catch-up-bytes](decisions/catch-up-bytes.md) | A lexicon, references to the upload and larger limits save 4 to 17% of the slowest tablets' bytes, and 59% for a very heavy writer. `reference` and `open` still miss their targets, and the largest columns are at their entropy. |
 | [catch-up-codec](decisions/catch-up-codec.md) | The range coder, the dictionary, and what each model gains. The snapshot codec **superseded** by state-transfer. |
+| [catch-up-cpu](decisions/catch-up-cpu.md) | Recent history indexed by board, 16 planners, and cheaper coalescing and sets: 8 times faster among 40,000 writers, and 8 to 19% among 4,000. |
 | [catch-up-floor](decisions/catch-up-floor.md) | How far a lossless catch-up can shrink. **Superseded** by state-transfer-codec. |
 | [checker-rules](decisions/checker-rules.md) | The checker's rules |
 | [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times, and a stamp is a list of times. |
@@ -35,19 +43,24 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [combined-triggers](decisions/combined-triggers.md) | One model for all merge rules |
 | [command-line](decisions/command-line.md) | The allocator, repeated imports and reading CSV. |
 | [commit-latency](decisions/commit-latency.md) | Short units of background work. |
+| [compressed-slots](decisions/compressed-slots.md) | Boards load as zstd chunks, and a start reads no slot. Paging from disk is designed, and not built. |
 | [continuous-integration](decisions/continuous-integration.md) | Skips, mutants and parallel stages. |
 | [contradictions-0.4](decisions/contradictions-0.4.md) | Contradictions in the documents of 0.4.0 |
 | [coverage-and-steps](decisions/coverage-and-steps.md) | Record what is covered instead of gaps, so that a step resumes from any peer. |
 | [crew-download](decisions/crew-download.md) | A crew's leader, on a link chosen by round trip. **Superseded** by session-streams and link-class. |
 | [delivery-check](decisions/delivery-check.md) | Which transactions must be delivered. Extended by round-trip-check. |
+| [delivery-limits](decisions/delivery-limits.md) | Three open stalls cannot be fixed without breaking another promise, and are now stated limits. The argument for a fourth does not cover its test. |
 | [device-indexes](decisions/device-indexes.md) | Device indexes after a rollback |
 | [device-reports](decisions/device-reports.md) | What an archive knows about each device. The arrival rows **superseded** by headquarters-timings. |
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
 | [disk-faults](decisions/disk-faults.md) | Failed reads, failed syncs and quotas. |
+| [fallback](decisions/fallback.md) | A blocked tablet would publish what it has, one source would answer with a bundle, and relays would carry that unread. It is designed and not built. Four open stalls wait for it. |
+| [fleet-runs-0.6](decisions/fleet-runs-0.6.md) | The largest fleet on one machine, and 4,000 tablets at their real traffic with faults. |
 | [fleet-runs](decisions/fleet-runs.md) | Scenarios on real processes, and what they found. |
 | [forwarding-records](decisions/forwarding-records.md) | Compress the paths of departed tasks, but omit and hash nothing. |
 | [gateway-cpu](decisions/gateway-cpu.md) | Why a gateway's sessions took a minute in a large camp. |
 | [gateways](decisions/gateways.md) | Serving crews that never meet an archive. |
+| [generated-ids](decisions/generated-ids.md) | A node generates numbered item ids, and the console uses them. They save 20% of an `uneven` catch-up. Clients that keep UUIDs gain nothing. |
 | [headquarters-timings](decisions/headquarters-timings.md) | Timing headquarters' features at full size, arrival rows by device, and the reports' share of bytes. |
 | [history-checker](decisions/history-checker.md) | Happens-before from what clients saw. |
 | [history-index](decisions/history-index.md) | An archive's index from items to transactions. |
@@ -59,9 +72,11 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
+| [lexicon](decisions/lexicon.md) | An archive counts the fleet's words, and devices keep that lexicon for their text models. It saves 5% of an `uneven` catch-up and 1% on `reference`, and costs up to 446 kB once. |
 | [link-class](decisions/link-class.md) | Declared and measured links. |
 | [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
+| [local-history](decisions/local-history.md) | In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
@@ -70,18 +85,26 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [neighborhoods](decisions/neighborhoods.md) | Which boards a tablet carries for others. Link boards by IP address and the stages **superseded** by gateways and session-streams. |
 | [net-differences](decisions/net-differences.md) | Send each slot's net change. Its codec **superseded** by state-transfer-codec, and the values of hidden slots by move-rules. |
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
+| [operations](decisions/operations.md) | A backup reads the data directory through a SQLite snapshot, outside the API. A delegate is an intermediate certificate with a range of indexes, which one notice revokes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [real-machines-0.4](decisions/real-machines-0.4.md) | Runs of 0.4.0 over lossy links and under faults, and the link measurement that they corrected. |
 | [recorded-facts](decisions/recorded-facts.md) | Recorded facts: lost moves, suffixes, increases and runs |
+| [redial](decisions/redial.md) | A silent uplink's session moves to a new connection with its byte stream, and others take over only after a probe. |
 | [relay-budget](decisions/relay-budget.md) | What gives way when a relay is full. |
 | [relay-throughput](decisions/relay-throughput.md) | Bulk frames on fast links. |
+| [relayed-requests](decisions/relayed-requests.md) | Six open stalls ended by corrections of existing rules, without the fallback. Eight remain, each with the reason why no small rule ends it. |
 | [release-0.2](decisions/release-0.2.md) | Release 0.2 against 0.1 |
 | [release-0.3-results](decisions/release-0.3-results.md) | Every figure that the manual of 0.3.0 published. |
 | [release-0.3](decisions/release-0.3.md) | Release 0.3 against 0.2 |
 | [release-0.4](decisions/release-0.4.md) | Release 0.4 against 0.3 |
-| [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. |
+| [release-0.5-results](decisions/release-0.5-results.md) | Every figure that the manuals of 0.4.0 and 0.5.0 published. |
+| [release-0.6-results](decisions/release-0.6-results.md) | Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out. |
+| [release-0.6](decisions/release-0.6.md) | New simulator seeds, repeated runs of the checks on real nodes, and the installation outside the checkout. |
+| [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
+| [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
+| [restricted-boards](decisions/restricted-boards.md) | Values are sealed as text at the node's API, and reads go through one presented view with decrypted copies. Keys regress from the authority's, so a grant is one key and nothing further is stored. |
 | [retention](decisions/retention.md) | History is evicted for room, never for age alone, and the neighborhood's goes last. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
@@ -101,13 +124,17 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [store](decisions/store.md) | SQLite, the layout of the log, damage and a full disk. The causes of errors **superseded** by disk-faults. |
 | [tablet-cpu](decisions/tablet-cpu.md) | A tablet's CPU time in a catch-up, and the time beyond the link. |
 | [tablet-memory](decisions/tablet-memory.md) | Where a tablet's memory goes. |
+| [tcp-options](decisions/tcp-options.md) | BBR is selected on long round trips, Fast Open follows the system's setting, and the other two were rejected. |
 | [text-and-import](decisions/text-and-import.md) | One key for names and search, and cells that an import keeps. |
 | [text-model](decisions/text-model.md) | Words, phrases and priming. |
 | [tls](decisions/tls.md) | Small certificates, and no resumption. |
 | [translated-births](decisions/translated-births.md) | A device with a whole log rewrites each operation of a release before 0.4 once, with the birth of the task that its author saw. |
 | [uneven-workload](decisions/uneven-workload.md) | Unequal incidents and busy boards. |
+| [upgrade-audits](decisions/upgrade-audits.md) | Why audits from 0.3.0 failed now and then, and the harder campaigns that found the next causes. |
 | [upgraded-tasks](decisions/upgraded-tasks.md) | Minimum versions keep an outdated copy pending where its slots must not be joined. |
 | [uploads](decisions/uploads.md) | Hashes for an upload's ids, and repairs coded against the upload. |
+| [visible-difference](decisions/visible-difference.md) | Not attempted. Half of a `reference` difference and a fifth to two fifths of an `uneven` one is merge metadata. Deferring it is the only known way to 13 s, and each known form has a cost. |
+| [waiting-before-current](decisions/waiting-before-current.md) | What a tablet waits for besides its bytes, which waits of crews were removed, and why the upload and the download do not overlap. |
 | [write-offs](decisions/write-offs.md) | Declaring a lost transaction empty, and its return. |
 | [writer-table](decisions/writer-table.md) | Cuts whose cost follows the devices, not the restarts. |
 | [writers-and-vectors](decisions/writers-and-vectors.md) | Stamps in seconds, heads of a board, a baseline per peer. Naming a cut **superseded** by set-tables. |
@@ -116,6 +143,8 @@ One entry per design decision: the problem, the options with their numbers, and 
 
 Each file begins with the common cause of its area.
 Each section is one bug: who found it, how it showed, its cause, its fix and its test.
+A section describes its bug as it stood then.
+The [known issues](../docs/known-issues.md) list those that are open.
 Ids such as K1 are those of the review of 0.4.0.
 
 | area | bugs |

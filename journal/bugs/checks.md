@@ -24,24 +24,24 @@ When `--archive-loss-hour` wipes the first archive, random faults no longer wipe
 
 **Open: some chains of meetings deliver nothing.**
 
-**Found by** a model reviewer of the promises: the brief promises delivery along any chain of meetings, and the conditions exclude some. No change was built. These are the arguments.
+**Found by** a model reviewer of the promises: the requirements promise delivery along any chain of meetings, and the conditions exclude some. No change was built. These are the arguments.
 
 | exclusion | effect | why it stays |
 |---|---|---|
-| Link class | A relay's uplink omits the archived entries of boards that it has not heard of, which costs a round trip. | The relay cannot know whom it will meet, so it would have to download the whole fleet's history by satellite. The brief also scopes delivery to overlaps. `--courier` chooses the other side. |
+| Link class | A relay's uplink omits the archived entries of boards that it has not heard of, which costs a round trip. | The relay cannot know whom it will meet, so it would have to download the whole fleet's history by satellite. The requirements also scope delivery to overlaps. `--courier` chooses the other side. |
 | Budget | A relay refuses what does not fit. | No finite disk carries every chain. The default holds any transaction. |
-| Backlog | A relay refuses more than 3,000 archived entries on its own boards that it could not show. | The brief also bounds hold-back queues. Archives keep those entries, and the tablet behind the relay asks for snapshots. |
+| Backlog | A relay refuses more than 3,000 archived entries on its own boards that it could not show. | The requirements also bound hold-back queues. Archives keep those entries, and the tablet behind the relay asks for snapshots. |
 
 No fix of the first keeps R13. Take two histories that are equal until the relay's uplink meeting ends. In one it then meets the tablet, and in the other it never does. It downloads the same bytes in both.
 B2 requires the tablet's edit among them in the first, and R13 forbids it in the second. The tablet can have any board, so only the whole fleet's history would do.
 
-**Test.** `uplink_omits_unknown_board`, an expected failure. The hop limit [is fixed](joins.md#join-beyond-hop-limit).
+**Test.** `unknown_board_takes_one_round_trip`. This is a [stated limit](../decisions/delivery-limits.md#a-board-that-the-relay-has-not-heard-of). The hop limit [is fixed](joins.md#join-beyond-hop-limit).
 
 ## checker-requires-lost-create
 
 **The checker required an item whose create was lost with every disk.**
 
-**Found by** the lead model engineer, in a campaign of 600 new seeds with `--seasons`.
+**Found by** a model, in a campaign of 600 new seeds with `--seasons`.
 
 **How it showed.** Seed 1100304 failed with "it is missing", although no device had the transaction any more.
 

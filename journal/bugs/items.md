@@ -210,7 +210,7 @@ A first version missed a task whose mark a second expiry of 0.4.0 had replaced, 
 
 **A task of 0.3.0 was taken for a namesake of itself, and showed an overwritten value.**
 
-**Found by** the audit's `disk-full` campaign from 0.3.0 (1 of 10 runs of seed 1), replayed by the model engineer for storage.
+**Found by** the audit's `disk-full` campaign from 0.3.0 (1 of 10 runs of seed 1), replayed by a model.
 
 **How it showed.** A tablet showed a task with a value that an edit on one of its boards had overwritten, and did not list it as pending (I12).
 

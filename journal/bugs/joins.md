@@ -144,8 +144,8 @@ A request with the same version and more boards replaces that part. The limit st
 
 **Test.** `full_neighborhood_refuses_join`, and `a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_knows`.
 
-**Left.** Such a join takes one more round trip if the relay must first learn the name. No fix was tried: a relay without the name cannot tell that board from the ids that no board has, and has no room for all.
-`full_neighborhood_omits_unnamed_board` is an expected failure.
+**Unnamed boards.** A relay now also takes 1,024 boards whose names it lacks, from the shortest ranges (`full_neighborhood_omits_unnamed_board`). That is a heuristic, and the rest is a stated limit: without
+the name, no relay can tell a board from the ids that no board has. Filling all the room would halve it with each such request, and leave none for usual tablets.
 
 ## gateway-without-archive-blocks-join
 
@@ -228,7 +228,7 @@ A sender whose boards are unverified, or show a written-off entry, does not use 
 
 ## join-overtaken-by-catch-ups
 
-**K58, open: a join through a courier never ends while the joiner's own board is always fresher.**
+**K58, a limit: a join through a courier never ends while the joiner's own board is always fresher.**
 
 **Found by** an independent model tester of replication.
 
@@ -245,7 +245,7 @@ R14 keeps the leader from downloading the other slice.
 
 The join ends in the first round in which the leader downloads with relay data, or brings no transaction on the joined board that the courier lacks.
 
-**Test.** `join_overtaken_by_catch_ups`, an expected failure.
+**Test.** `overtaken_join_ends_with_current_courier`. This is a [stated limit](../decisions/delivery-limits.md#a-join-that-another-path-overtakes).
 
 ## join-prevents-rebase
 
@@ -366,7 +366,9 @@ With news of an archive nothing changes: later snapshots are then on their way, 
 **Cost.** None.
 
 The commit `dd51d29` causes two siblings, and is kept: of 60 random fleets it improved five, and stalled one. `stale_mate_passes_later_snapshot` passes on 0.4.0.
-In `partition_repeats_snapshots`, unusable snapshots are downloaded in every meeting: 1,008 kB per round instead of 243 kB in the worst fleet.
+In `partition_repeats_snapshots`, unusable snapshots were downloaded in every meeting: 1,008 kB per round instead of 243 kB in the worst fleet.
+A trace showed that most of those were the very snapshots that the tablet had staged, since its request named only its visible cut. It now names them by a hash of board, cut, write-offs and heads, and that case passes.
+A tablet between two peers with different snapshots of one board still takes each in turn. That rotation is also what replaces the snapshot of a lost holder, so it stays.
 
 ## left-snapshot-consumed-by-gateway
 
@@ -396,11 +398,11 @@ an archive covers it.
 
 **Cause.** A session sends each version of a request once, and a full neighborhood refuses or evicts it silently.
 
-**Fix.** A live session keeps its peer's own request, and delivers it again once there is room. A request that the peer only forwards still waits for a new session or its daily renewal.
+**Fix.** A live session keeps up to 128 open requests of its peer, also forwarded ones. After each change it delivers the nearest missing one again, if there is room.
 
-**Test.** `a_relay_carries_the_requests_of_its_live_peers_once_it_has_room` in `crates/ridgesync-core/tests/meetings/gateways.rs`. The expected failure beside it has forwarded requests. No code was tried for those: each session would search up to 128 of them after every change.
+**Test.** `a_relay_carries_the_requests_of_its_live_peers_once_it_has_room` in `crates/ridgesync-core/tests/meetings/gateways.rs`. The test beside it has forwarded requests.
 
-**Cost.** One request in memory for each live session.
+**Cost.** Up to 128 requests in memory for each live session, and as many look-ups after each change. Not measured.
 
 ## live-session-postpones-snapshots
 
@@ -425,7 +427,7 @@ not recur, on 0.4.0 either. Its symptom is that of bug-cached-boards-block-uploa
 
 ## live-tablet-delays-snapshot-request
 
-**Open: a tablet in a chain of live sessions asks for snapshots late.**
+**A tablet in a chain of live sessions asks for snapshots late.**
 
 **Found by** an independent model tester of replication, in random chains of live sessions.
 
@@ -438,10 +440,13 @@ every 600 s. That makes about 20 minutes.
 The states of four of six random histories fit this cause. In a fifth the tablet had snapshots at different cuts, which it also notices only at a meeting.
 The sixth is not explained. With wall clocks advanced by a minute each second, all six ended within 350 s. An archive sends news every 159 s.
 
-**Fix.** None was tried. Counting meetings sooner could make a tablet ask for snapshots while a slow uplink still downloads its history.
-Passing a relay's floor on would need a new message.
+**Fix.** Live sessions pass the floor on, as its number of entries. A timeout was rejected: it would make a tablet ask for snapshots while a slow uplink still downloads its history.
+Snapshots at different cuts are still noticed only at a meeting.
 
-**Test.** `live_tablet_delays_snapshot_request`, an expected failure.
+A gateway first passed no floor on, since it keeps its tablets' history. But a full disk drops that, and it does not keep that of a tablet which it never meets. A load run had two tablets that held back 300 entries
+for 200 s. I suspected their relay, whose disk had been full too, but of nine chains only one with a full gateway stalled. That chain stalled in 4 of 30 further runs, and in none of 30 with the gateway's floor. The load run itself was not repeated.
+
+**Test.** `live_tablet_delays_snapshot_request`, `full_gateway_stalls_live_chain`, and `meetings/relayed_requests.rs`.
 
 ## live-tablet-ignores-carried-snapshot
 
@@ -729,12 +734,15 @@ The gateway at the archive was full of another requested board, which could not 
 
 **Cause.** A stale tablet that has heard of an archive within four days gives relays no snapshots. With its own entries they would count as the latest, and [keep later ones out of a full relay](../decisions/relay-budget.md).
 
-**Fix.** Open. Serving them, with snapshots ranked by their archived entries alone, was undone: it [stalled stale crews for good](joins.md#stale-mate-restarts-carried-snapshot), which is worse than this wait of up to four days.
+**Two attempts.** Serving them, with snapshots ranked by their archived entries alone, was undone: it [stalled stale crews for good](joins.md#stale-mate-restarts-carried-snapshot), which is worse than this wait of up to four days.
 A second attempt, in commit `2c0807c`, also kept relays from [mixing pieces](joins.md#mixed-snapshot-is-never-replaced). It [stalled crews that keep writing](joins.md#stale-crew-stalls-in-short-windows), and is undone too.
 
-**Test.** `stale_holder_withholds_board_from_relay` is expected to fail.
+**Fix.** Both attempts served every board to every relay, and their stalls needed a small relay, a partial snapshot, or a board that only stale tablets asked for. A request now names the boards that its device joins.
+The holder serves only those, and only to a relay that has no piece of them and 16 MiB of room. Any other relay still waits for up to four days.
 
-**Cost.** None.
+**Test.** `stale_holder_withholds_board_from_relay`, and `meetings/relayed_requests.rs`. The cases of both attempts pass, and so do 1,500 seeds of `meetings/stale_crews.rs`.
+
+**Cost.** One more set in each join request. A relay can carry an old snapshot that the joiner cannot use, until it meets a later one.
 
 ## stale-mate-restarts-carried-snapshot
 

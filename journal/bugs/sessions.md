@@ -107,7 +107,7 @@ Its own state is the same in both, so the mate's must differ. The mate does not 
 
 The wait ends when the mate has carried the other board from an archive, or when the tablet meets an archive or a holder of it.
 
-**Test.** `crew_mate_lacks_unchanged_board`, an expected failure.
+**Test.** `crew_mate_lacks_unchanged_board`, an expected failure. The argument [does not cover it](../decisions/delivery-limits.md#still-open).
 
 ## crew-mate-not-asked-again
 
@@ -151,7 +151,7 @@ showed that such an archive never got the rest.
 
 ## edit-waits-for-unstored-board
 
-**Open: an edit waits for its unarchived causal past on boards that the tablet does not store.**
+**A limit: an edit waits for its unarchived causal past on boards that the tablet does not store.**
 
 **Found by** a model reviewer of the promises.
 
@@ -164,7 +164,7 @@ showed that such an archive never got the rest.
 No fix keeps G11. The tablet cannot tell the history in which the dispatcher survives from the one in which it is destroyed with the only copy of the large entry. If it shows the order in the first, it does in the second.
 There B6 lets it save an edit, which a device with both boards must show (B2) and must not show (B4).
 
-**Test.** `edit_waits_for_unstored_board`, an expected failure.
+**Test.** `edit_waits_for_unstored_board`, an expected failure. `edit_arrives_with_unarchived_past` shows [what holds](../decisions/delivery-limits.md#an-unarchived-past-on-another-board).
 
 ## expired-history-takes-a-second-round-trip
 
@@ -1010,11 +1010,11 @@ An independent model tester of the clients' record then showed that a larger edi
 
 **Cause.** A measurement needs 1.5 s of data within one session, and the history is left out only after one.
 
-**Fix.** Open. Commit `b117be0` added up the samples of consecutive slow sessions, which passed the test. It [took a slow disk for an uplink](storage.md#slow-disk-makes-link-uplink), and is undone. A shorter measurement would take a busy Wi-Fi peer for an uplink, which then carries less. Declaring the link metered avoids it, and one meeting with more history ends it.
+**Fix.** The samples of consecutive slow sessions add up if each handshake took 500 ms or more, which no disk sync causes. Commit `b117be0` had a limit of 30 ms: it added up the samples of consecutive slow sessions, which passed the test. It [took a slow disk for an uplink](storage.md#slow-disk-makes-link-uplink), and is undone. A shorter measurement would take a busy Wi-Fi peer for an uplink, which then carries less. A slow link with a shorter round trip still needs one meeting with more history, or a declaration.
 
-**Test.** `short_meetings_still_download_foreign_history_on_an_undeclared_uplink` in `tests/meetings/uplinks.rs`, which is expected to panic.
+**Test.** `short_meetings_together_measure_an_undeclared_uplink` in `tests/meetings/uplinks.rs`.
 
-**Cost.** None.
+**Cost.** A few bytes of memory for each such peer. A tablet with a slow disk can make a fast link with that round trip an uplink.
 
 ## small-relays-delay-delivery
 

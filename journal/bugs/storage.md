@@ -1130,7 +1130,7 @@ one entry an hour to a gateway (`safety/large_copy_not_renewed_on_uplinks`).
 
 **Test.** `slow_disk_makes_link_uplink`.
 
-**Cost.** Small meetings again measure no uplink, which costs only bytes.
+**Cost.** Small meetings measure an uplink only at a satellite's round trip.
 
 ## sparse-restore-has-no-reserve
 

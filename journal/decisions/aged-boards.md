@@ -50,7 +50,7 @@ help: the arrival has overwritten the sender's copy, so the sender cannot prove 
 Two changes were not measured by themselves. Loading no longer parses each slot, which was about 12% of a start's profile. Converting a set to the next writer table no
 longer hashes rows, where conversions were 20% of a loaded archive's profile.
 
-Tablet 00000 now takes 221 kB on day 120 ([results](../../docs/results.md#a-whole-season)). Other work on the codec lies between that figure and the first.
+Tablet 00000 now takes 221 kB on day 120 ([results](release-0.5-results.md#a-whole-season)). Other work on the codec lies between that figure and the first.
 
 ## Heads that grew with the season
 

@@ -5,7 +5,7 @@
 ## Problem
 
 An alert must arrive within 5 s of dialing at 20 kB/s and 700 ms, of which TCP and TLS take 1.4 s. It must pass devices that store none of its boards. And 40,000 tablets'
-alerts and acknowledgements must not reach every satellite link. [How alerts travel](../../docs/internals/alerts.md) has the design, and [results](../../docs/results.md#alerts) the figures.
+alerts and acknowledgements must not reach every satellite link. [How alerts travel](../../docs/internals/alerts.md) has the design, and [results](../../docs/feature-timings.md#alerts) the figures.
 
 ## Options
 
@@ -43,17 +43,23 @@ The build without the window was a release build, and the other a development bu
 - **Sessions that wait for a crew's turn** had no sets, and so no scope to send. A scope can now travel without `Base`.
 - **Trusting the mark "archived".** A restored archive got alerts back only from tablets that had met it since its backup, and a second archive got none. Real nodes showed both.
   A tablet now uploads what it lists from that archive's own position, whatever the mark says. That removed the event that cleared the marks.
+- **Only the 1 KiB for carried alerts.** A restored archive got 9 of 20 back through a relay on an uplink. That relay now sends its carried tier after a `Reset` or a report of missing entries, and all 20 arrive.
+  Sending it always was rejected on paper: each tablet would upload every alert that it has from a local link.
 
 ## Open
 
 - Crew mates each download their boards' alerts from an archive, about 1.7 kB after 48 hours.
-- A relay's archived alerts for other boards reach a restored archive on an uplink only within the 1 KiB. Their sender or a holder brings the rest.
+- A relay that sees neither a `Reset` nor missing entries uploads 1 KiB of the archived alerts for other boards. That kilobyte is now a probe: if the archive lacks a record that names it, it asks for the
+  rest (`second_courier_never_refills_alert`), at no cost without a loss. The probe misses a loss that lies behind a kilobyte of later alerts (`later_alerts_hide_a_loss_from_a_relay_that_has_not_met_the_archive`).
+  An exact rule needs the archive's log position in each mark, or a list of ids in each meeting. Both add bytes to every uplink, and were not built.
 
 ## Two consequences
 
 **The catch-up's window idled a slow link.** At 2 kB/s, an upload's first window of 40 kB held the acknowledgements of the download for 20 s, and 95 s of data took 116.9 s,
 against a test's limit of 115. A side that has received for 10 s at under 8 kB/s now starts with the minimum window, and the test passes unchanged.
 
-**Closing a board hid its alert,** since a tablet left the board in the meeting that brought both. It now keeps the board until the alert is acknowledged. That does not cover an alert
-which is still behind the own tier's window (`closing_overtakes_alert`). Neither fix for that has been tried: to serve no catch-up before the own tier has reached its target, which
-can add a round trip to the main job, or to leave no board until then.
+**Closing a board hid its alert,** since a tablet left the board in the meeting that brought both. The first fix kept the board until the alert was acknowledged. That did not cover an alert
+which is still behind the own tier's window (`closing_overtakes_alert`), nor a closing that takes a faster path than the alert. Two further waits were considered, and neither covers that
+second path: to serve no catch-up before the own tier has reached its target, which
+can add a round trip to the main job, or to leave no board until then. The chosen rule needs no order: the board stays in the alert scope for an alert's lifetime after the
+automatic leave, and the wait for acknowledgements is deleted. Its cost is that a former crew also gets the alerts of a board that is reopened within those 30 days.

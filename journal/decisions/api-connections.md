@@ -29,3 +29,8 @@ The same pass sees each number's text, which serde has already rounded when a vi
 | It is an integer beyond 64 bits | `9007199254740993.0` and `1e-400` still change. JavaScript prints 1e20 as an integer. |
 | It differs from the shortest form of its double | `0.10000000000000001`, which C's `%.17g` prints for 0.1. |
 | It is neither the shortest form nor, with a fraction or exponent, a correct rounding of its double | Chosen. |
+
+## Connections without a response
+
+Twice on an overloaded machine a connection ended without a response, once around a pause of the node. No log survived. The code closes one only after 120 s without a request, at a stop, or if 256 newer ones await their
+token and it has had 3 s. A pause counts toward those 3 s, so I expected that to be the cause. It did not reproduce: with 32 and with 600 clients and 25 pauses of up to 3.5 s each, all 10,099 commits were answered, at a load of over 100.

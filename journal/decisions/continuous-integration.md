@@ -80,8 +80,6 @@ request's `held_cut`, a union over its boards, then hid the other board's. Now o
 - `fleet campaign --relays-only --retries 5` stalls on seed 143, and in seed 3777 of `edits_and_moves_that_follow_random_retries` an archive repairs again after a restart.
 - In one of ten upgrade audits, a tablet that probably still ran 0.5.0 exited with status -1.
 - The six cases `progress/*empt*_relay` have probably lost their trigger, since history no longer expires by age. They need a full relay budget.
-- From 0.3.0, `tablet-loss` failed once on `dacba6ca`, with `needs_snapshots` after a complete meeting. Its directories heal in one meeting of a later build, and it has not recurred.
-- From 0.3.0, the slow campaign `coalescing` failed on seed 40 in two of three runs of late builds: one state transfer, resumed 25 times, showed nothing for over 25 windows of 30 kB. The count follows the size of the random boards (15 windows at 0.7 MB, 20 at 1.0 MB, over 25 at 1.5 MB). Whether the upgrade enlarges them is not known.
 
 ## Leads without a case
 

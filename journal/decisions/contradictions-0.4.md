@@ -1,11 +1,11 @@
 # Contradictions in the documents of 0.4.0
 
-Each was compared with the code of 0.5.0. "Open" means that the system still falls short of the brief or of a promise, which stays as written.
+Each was compared with the code of 0.5.0. "Open" means that the system still falls short of the requirements or of a promise, which stays as written.
 
 | id | contradiction | outcome |
 |---|---|---|
 | D1 | Delivery along any chain of meetings, but conditions on hops, budgets and links | Open. The promises now link the conditions. A chain through a relay that refuses or evicts an entry does not deliver it. |
-| D2 | Waiting is scoped to a device's boards, but an unarchived entry needs its whole past | The architecture now says so. Open against the brief: that past is what keeps a lost disk from blocking anyone, and cuts list every writer. |
+| D2 | Waiting is scoped to a device's boards, but an unarchived entry needs its whole past | The architecture now says so. Open against the requirements: that past is what keeps a lost disk from blocking anyone, and cuts list every writer. |
 | D3 | Reads and writes are always available, but boards are `joining` after a rebuild | Fixed for damage that a running node finds. Open for damage at a start: `joined_board_unavailable_after_rebuild`. |
 | D4 | What was shown stays shown, but not after a restore, a recovery or a write-off | The invariant and the promises now name these. Open for a recovery at a start; the other two are an operator's decisions. |
 | D5 | One damaged file loses nothing, except after a power loss | Fixed in the code: the mirror is synced. |

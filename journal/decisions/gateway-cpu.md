@@ -7,7 +7,7 @@
 No run of 4,000 processes had finished, because the largest gateway took 50 to 80 s for a Wi-Fi session. The first guess was the allocator and
 `Coverage::partition`. Both were real, and neither was the largest part.
 
-The reproduction had 1,000 tablets on six machines of 8 cores, nearly all in one camp: the scenario of [the whole fleet](../../docs/results.md#the-whole-fleet-with-faults)
+The reproduction had 1,000 tablets on six machines of 8 cores, nearly all in one camp: the scenario of [the whole fleet](release-0.5-results.md#the-whole-fleet-with-faults)
 with `--seed 4108 --tablets 1000 --boards 12000 --incident-skew 4 --couriers 15`. Profiles came from `perf` on the gateway and on the simulator.
 Each figure is one run, on machines that the tablets also loaded.
 

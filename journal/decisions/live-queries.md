@@ -56,6 +56,21 @@ CPU milliseconds of one HTTP query on 40,000 items. The development builds ran a
 Still above 20 ms: `search` (26 to 28), every row (26 to 31) and every row sorted by text (80). No index was built: it would cost each commit and each
 tablet's memory, and a live query scans only once. An archive of 2 million items takes 0.3 to 0.7 s for a condition.
 
+## Several threads
+
+A scan of over 16,000 slots is divided by boards into up to eight parts, whose ordered rows are merged. Milliseconds through HTTP on 40,000 items and four cores, as the median and range of three runs.
+The two builds ran on different machines, and each alternated only with 0.5.0.
+
+| query | one thread | several |
+|---|--:|--:|
+| A number equals | 4.7 (3.7 to 6.5) | 3.3 (2.4 to 3.9) |
+| First 200 by text | 16 (15 to 17) | 8.9 (7.7 to 9.8) |
+| `search` | 28 (23 to 39) | 11.2 (10.6 to 13.5) |
+| Every row | 25 (21 to 29) | 25 (23 to 32) |
+| Every row by text | 59 (51 to 74) | 73 (70 to 80); 56 in one earlier run |
+
+*Wrong guess:* that sorting in parts would help the last query. It gained nothing, and may have lost; that was not profiled. One thread still writes all rows, and one large board is still scanned by one thread.
+
 ## Many followers
 
 At first each follower watched the published view itself. **Wrong guess:** that a wakeup would cost about 3 µs. It cost 8, and a commit's response queued behind all those tasks.

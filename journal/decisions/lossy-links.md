@@ -21,7 +21,7 @@ the archive's planning account for about 2.9 s at 700 ms, and 5.0 s at 1,400 ms.
 | BBR by socket option (b1bc4de) | 3.6, 7.1 | 6.8, 11.3 | 18.0 and 16.3 |
 
 The guess was that 2% loss would halve Cubic's rate, as Reno's formula says for 1,400 ms. It does not. BBR has the same
-median, a shorter tail in these few runs, and a lower steady rate, so the socket option was reverted. Socket buffers were
+median, a shorter tail in these few runs, and a lower steady rate, so the socket option was reverted, [until 0.6.0](tcp-options.md). Socket buffers were
 not changed, since plain TCP fills the link with the defaults.
 
 ## Relay data got a quarter of the link

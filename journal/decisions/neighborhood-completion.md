@@ -58,9 +58,9 @@ not passed on, and cannot grow from pass to pass where board sets overlap along 
 | The simulator sends device reports | 5.86%, 6.09% | 26.72 | 13.09 s | 5,389 |
 | Completion | 1.98%, 1.75% | 30.97 | | 2,943 |
 | One neighborhood request instead of a near and a far one | 1.98%, 1.75% | 28.59 | 13.05 s | 2,943 |
-| The frozen engine (`d592463`), with everyone's changes and four final rounds | 2.08%, 1.86% | 26.22 | 11.00 s | 2,903 |
+| The frozen engine (`d592463`), with all changes and four final rounds | 2.08%, 1.86% | 26.22 | 11.00 s | 2,903 |
 
-The rows of completion and of one request have a shorter final phase, and the lead's changes to full relays (`5197110`).
+The rows of completion and of one request have a shorter final phase, and the changes to full relays (`5197110`).
 
 - **One request.** A transaction has 2.2 slices, so two scopes repeat many headers, and send a move between them by value: 2.77 million entries became 2.24 million. [Release 0.3](neighborhoods.md)
   reverted this for its CPU time. Stream 19 is gone.

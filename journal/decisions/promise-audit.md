@@ -247,17 +247,17 @@ meeting between each tablet and an archive, and judged a conflicted task only at
 
 | promise | source | check |
 |---|---|---|
-| Every holder gets a transaction with no direct meeting with an archive: after retention, eviction, a new gateway, a lost archive disk or a write-off | issue 11, item 1 | The five `gateways*` campaigns over 14 simulated days; `chains` |
-| Metering delays by one round trip at most, and never prevents delivery | issue 12 | Round trips under load within those campaigns; `chains` |
-| One copy with every edit, in the step of the conflict; no value that an applied write overwrote; a withheld task is listed as pending | issue 11, item 2 | `audit/tasks.py`, in every read of every campaign |
-| Items with a reused id converge | issue 11, item 2 | Final state, for equality only |
-| A write-off leaves devices equal, and keeps other devices' additions | issue 11, item 3 | `gateways-write-off` |
-| A `request_id` applies once; a cursor names one state | issue 11, items 3 and 5 | All campaigns, as before |
-| No promise depends on a clock; the later edit wins once clocks are right | issue 11, item 4 | Clock faults; `order-after-clock-correction` |
-| `current_as_of_s` is true, and advances | issue 11, item 5 | Each tablet's read against the archives' reads before that time; the last day |
-| A meeting's result and a gateway's status say what still waits | issue 11, item 5 | One manual trial, also with an archive whose clock was 30 days ahead. All values were right. |
-| A state transfer survives cuts and restarts, and continues at another archive or a gateway | issue 12 | `changing-peers`. By hand: 124 kB uncut, 129 kB in four windows at either peer, 169 kB if both sides are killed after each. |
-| Directories of 0.3.0 keep unsent transactions and open conflicts | issue 11 | Every campaign with `--previous-binary`. Some tablets return 9 days later. |
+| Every holder gets a transaction with no direct meeting with an archive: after retention, eviction, a new gateway, a lost archive disk or a write-off | requirements | The five `gateways*` campaigns over 14 simulated days; `chains` |
+| Metering delays by one round trip at most, and never prevents delivery | requirements | Round trips under load within those campaigns; `chains` |
+| One copy with every edit, in the step of the conflict; no value that an applied write overwrote; a withheld task is listed as pending | requirements | `audit/tasks.py`, in every read of every campaign |
+| Items with a reused id converge | requirements | Final state, for equality only |
+| A write-off leaves devices equal, and keeps other devices' additions | requirements | `gateways-write-off` |
+| A `request_id` applies once; a cursor names one state | requirements | All campaigns, as before |
+| No promise depends on a clock; the later edit wins once clocks are right | requirements | Clock faults; `order-after-clock-correction` |
+| `current_as_of_s` is true, and advances | requirements | Each tablet's read against the archives' reads before that time; the last day |
+| A meeting's result and a gateway's status say what still waits | requirements | One manual trial, also with an archive whose clock was 30 days ahead. All values were right. |
+| A state transfer survives cuts and restarts, and continues at another archive or a gateway | requirements | `changing-peers`. By hand: 124 kB uncut, 129 kB in four windows at either peer, 169 kB if both sides are killed after each. |
+| Directories of 0.3.0 keep unsent transactions and open conflicts | requirements | Every campaign with `--previous-binary`. Some tablets return 9 days later. |
 
 Not checked here: the bytes that a departed task leaves, how long tasks stay pending, the console, power loss, and fleets above 11 nodes.
 
@@ -333,18 +333,18 @@ Of 70 deliveries under load on 10607bf, 63 took at most one round trip, 6 took t
 
 ## Second audit of release 0.4.0
 
-Another model that wrote none of the engine listed the promises of the requirements, issues 11 to 13 and the manual again, and read the engine's changes since a9ed2ea.
+Another model that wrote none of the engine listed the promises of the requirements and the manual again, and read the engine's changes since a9ed2ea.
 These promises had no check on real nodes:
 
 | promise | source | new check |
 |---|---|---|
-| Delivery also where snapshots or a refill exceed a relay's room, while writes go on | issue 11, item 1; guarantees | `gateways-small-budget`, `gateways-small-budget-tablet-loss`. Their limits of 16 and 24 round trips were set before the first run. |
-| A transfer that several tablets share keeps every promise, although each subtracts its own entries | issue 13 | `shared-transfers`. Its first three runs had 47 shared transfers. |
-| A gateway serves a long catch-up, and a join on boards with hundreds of writers stays causal | issues 12 and 13 | `gateways-backlog` |
+| Delivery also where snapshots or a refill exceed a relay's room, while writes go on | requirements; guarantees | `gateways-small-budget`, `gateways-small-budget-tablet-loss`. Their limits of 16 and 24 round trips were set before the first run. |
+| A transfer that several tablets share keeps every promise, although each subtracts its own entries | requirements | `shared-transfers`. Its first three runs had 47 shared transfers. |
+| A gateway serves a long catch-up, and a join on boards with hundreds of writers stays causal | requirements | `gateways-backlog` |
 | An upload that names tasks by hashes arrives whole, also at a restored or emptied archive | codec | Every second task now has a random id. Before, only one id of a stream was hashed. |
-| Upgrades *under load*, weeks apart, and with a crash in the migration | issues 11 and 15 | Nodes are upgraded one by one while the clients write. Before, the clients paused and all nodes changed at once. |
+| Upgrades *under load*, weeks apart, and with a crash in the migration | requirements | Nodes are upgraded one by one while the clients write. Before, the clients paused and all nodes changed at once. |
 | A repeated `request_id` returns the first result, whatever the disk | api | `repeated-request-on-full-disk` |
-| Tasks of 0.3.0 keep the rules for moves on a full disk, and with a reused id | issue 11, item 2 | `upgrade-on-full-disk`, `upgraded-task-with-reused-id` |
+| Tasks of 0.3.0 keep the rules for moves on a full disk, and with a reused id | requirements | `upgrade-on-full-disk`, `upgraded-task-with-reused-id` |
 
 `partial-coalescing` was added for the path compression that landed meanwhile. The three cases fail on the commits before their fixes. My first `shared-transfers` never ended: 16 readers wrote 120 kB between two windows of 30 kB. That was the scenario's fault, and its later meetings are uncut.
 
@@ -390,7 +390,7 @@ Changes since a9ed2ea. No test was deleted; one moved to `tests/items/upgrades.r
 | `tests/items/network.rs` | 16 nested repairs instead of 4 | **Weaker** as a bound, and accepted: it follows the engine's `MAX_ROUND_COUNT`, and still catches repairs that do not end. |
 | `a_tablet_beyond_a_courier_gets_history_…` | Two round trips instead of three | Stricter |
 | The fleet checker: a meeting whose first device is down | Now counts for the others | Stricter |
-| The fleet checker's rules 16 to 19 | Holders answer; only a completed join voids an answer; only reachable tablets' boards must fit; lateness is measured at each meeting | Stricter in all four. But a late delivery fails only `--deadlines`, which CI does not pass and 5 of 600 seeds fail, so issue 12's one round trip is measured and not enforced. A relay without room for all its tablets' boards still owes nothing. |
+| The fleet checker's rules 16 to 19 | Holders answer; only a completed join voids an answer; only reachable tablets' boards must fit; lateness is measured at each meeting | Stricter in all four. But a late delivery fails only `--deadlines`, which CI does not pass and 5 of 600 seeds fail, so the required one round trip is measured and not enforced. A relay without room for all its tablets' boards still owes nothing. |
 | `fleet generate`'s final phase | Four rounds instead of two above 100 tablets | **Weaker**: settling and final delivery get twice the meetings, so "settled" is not comparable with earlier runs. The campaigns' small fleets are unchanged. |
 | The simulator's forks | Merge at once on links that are not shared | Closer to a real archive; no check changes. |
 | `.ci/run` | Runs every regression case but `links/distinct_source_ips`, and fails on any unreached path | Stricter. That case never ran in CI. Its replacement asserts that a catch-up passes relay data, but not that it takes equally long. |
@@ -408,8 +408,8 @@ Nobody else has reviewed this audit's changes to existing campaigns: the random 
 |---|---|
 | A task of 0.3.0 can stay on two boards | Fixed (48, 51) |
 | A `request_id` from after a backup is forgotten; the relay budget is "the most" that a device stores (990 kB at a budget of 250 kB, until the next eviction); capacity without "one board must fit" | The manual was corrected. |
-| Two items of 0.3.0 with one id merge; a lost move has `winner` `null` although no delete won; a fast clock's date can beat a later offline edit | Still wrong results that the manual lists, against issue 11 |
-| Metering takes up to four round trips, or more, and days without an archive | Still stated, against issue 12's one round trip |
+| Two items of 0.3.0 with one id merge; a lost move has `winner` `null` although no delete won; a fast clock's date can beat a later offline edit | Still wrong results that the manual lists, against the requirements |
+| Metering takes up to four round trips, or more, and days without an archive | Still stated, against the required one round trip |
 | An archive's hold-back has no bound; after its disk loss, a repair that follows a lost one stays held back until a write-off | Still stated |
 | A board with an item above 16 MiB cannot be joined | A limit, not a wrong result |
 
@@ -442,3 +442,85 @@ After the fixes of 54 and 55, on bd89ad0 without link-time optimization:
 | Those seven from 0.3.0, seed 1041 | 6 | 1 (57) | 11,311 | 15,874 |
 
 Without an upgrade, no run had a violation or a stall. Both failures are upgrades, and one of them leaves a tablet unavailable.
+
+## Audit of release 0.6.0
+
+A model that changed no engine code listed the promises from the brief and the manual, and wrote a new recorder and checker that share nothing with `audit/`.
+
+### Method
+
+Each run has 15 real nodes for 120 s: two archives, two gateways, three crews of three in live chains, a tablet that has only single meetings, and one that has only bundles.
+Uplinks have 600 ms and 40 kB/s. Twelve clients read and commit three times a second. About every 1.5 s, a node or a link gets a fault. The fleet then has 300 s to settle.
+
+Each transaction adds 1 to its writer's counter on every board that it touches, so a read names the transactions that it shows. Its causal past is all that its node had shown.
+A restore starts a new writer. The checker reads only the record, and reported each of eight corruptions of a valid one.
+
+| promise | source | check |
+|---|---|---|
+| Saved, and applied once | guarantees | Every acknowledged transaction is in the final state. A restore may discard one only if it follows the backup, was not `archived`, and no surviving disk has shown it. |
+| Atomic and causal; what was shown stays shown; joins | guarantees | Every read, query and event, against the causal past of all that its node or stream has shown |
+| Convergent | guarantees | Equal final boards, and nothing joining, held back or unarchived |
+| Available | guarantees | A failed request needs a refusal that its content explains, or a fault of its node at that time. |
+| A task is shown once, and with no overwritten value; the later write wins | items | Every read; the final board and value of 40 contended tasks |
+| A repeated `request_id` returns the first id; a cancelled write has no effect | api | A tenth of the writes are repeated. Each lost response is repeated or resolved. |
+| Generated ids differ | items | All created items, across restarts and restores |
+| A complete meeting, or a fresh bundle, brings all that the archive showed | api, bundles | Reads before and after |
+| A truncated bundle is refused, and an old one takes no board back | bundles | Random imports of both |
+| A live query's events hold whole transactions, and give the rows of a new query | queries | Four replayed streams |
+| An alert has its text, follows those that its sender had listed, stays listed, and reaches all holders with its acknowledgements | alerts | Every list; the final lists |
+| An attachment stays, reaches both archives and its requesters, and has its bytes | attachments | Every download; the final states |
+| A restricted board needs the grant, and a withdrawal hides it | restricted boards | Every read; one withdrawal in each run; a search for a secret in the files of the other nodes |
+| Followers store exactly their assignment | assignments | The final replica sets |
+| A backup of a running node has all that was acknowledged | deployment | The reads after each restore |
+
+Not checked by the record: wrong clocks, closings, deletes, write-offs, upgrades, the change stream, history, limits, the loss of all archives, and every speed. Power losses are simulated: each file returns to its last sync.
+
+### Result
+
+| engine | runs | without a finding | transactions | reads and events | alerts | attachments | joins and leaves | faults and backups |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| f25fe0c2, seeds 6101 to 6106 | 6 | 4 | 23,982 | 54,668 | 1,092 | 336 | 496 | 530 |
+| 246c5def, seeds 6101 and 6201 to 6207 | 8 | 6 | 30,054 | 67,060 | 1,472 | 448 | 599 | 647 |
+| 02bd9024, the release; seeds 6207, 6301 and 6302 | 3 | 2 | 12,174 | 29,167 | 554 | 163 | 233 | 262 |
+
+No run lost a transaction, or had a read that broke atomicity or causal order. Seed 6103 showed finding 63, seed 6203 finding 65, and seed 6207 finding 62, which its repetition no longer has.
+The last three runs had only 100 s to settle. In seed 6301 a live tablet then still held back 153 entries, and it and its relay lacked acknowledgements of alerts. That may be finding 65 again, and is not traced.
+The first run of seed 6101 failed by an error of the check: it required a tablet to keep an attachment that it had read, and that its full disk had then evicted. Such a tablet now asks again, and must get it.
+
+### Findings
+
+| | finding | cause | found by | state |
+|--:|---|---|---|---|
+| 58 | An embedded node confirmed an attachment that the next node on its directory lacked. | A shutdown did not wait for the call. | Python threads across restarts | Fixed |
+| 59 | After an upgrade from 0.3.0, a tablet showed its edit on another task with the same id. | It chose the later arrival, and translation the later create. | Restarts in regression cases | Fixed |
+| 60 | That state stayed while the tablet or its relay restarted between meetings. | The awaited translations were not stored. | The same | Fixed |
+| 61 | Stale tablets got no snapshots through a relay that restarted between meetings. | The rejected snapshot was not stored. | The same | Fixed |
+| 62 | After a withdrawal, a stream of alerts got `U+FFFD` as the text, and never the real one. | The alert precedes the statement with its key. | The record | Fixed |
+| 63 | A requested attachment did not arrive in a live session after a full disk. | An offer without room is not tried again. | The record | Open |
+| 64 | A follower does not join a board that was reopened and then assigned. | It knows only the closing, and an uplink does not bring the reopening, even with `names`. | Random assignments | Open |
+| 65 | A live tablet behind a relay and a restored gateway held back 76 entries for 300 s. | Unknown. The relay was current, and lacked one of the tablet's boards. | The record, once | Open |
+
+**What found the most** was to run about 540 regression cases with a clean restart of both nodes after every meeting. It was meant for the stored filters of compressed slots, and found state that no restart kept.
+Three cut meetings before each meeting found nothing new in 521 cases.
+
+**Wrong guesses.** I expected errors in the newest mechanisms, and read those first. These attacks found none:
+
+| target | attack |
+|---|---|
+| Compressed slots, and the key that skips their examination | 450 random histories with clean restarts |
+| The parallel apply | Two runs on 1,200 boards, with kills during refills |
+| Coding against the upload | 11 shift changes with extreme ids and values |
+| An archive's replay with gaps | 405 random retries, each against an undamaged archive |
+| Redials and Fast Open | Two runs on the kernel's TCP with silent links and new addresses: 216 redials. The kernel had no `netem`, so only full queues lost packets. |
+| Discovery | 42 rounds of moves between two bridges, and restarts. The slowest took 96 s, while two tablets kept dead sessions that nobody had reported with a network change. |
+
+Two runs of a node within one second repeated generated ids, as the manual allows, and those creates were refused. The console and the Kotlin wrapper were only read.
+
+### Review of the changed tests
+
+| test | change | verdict |
+|---|---|---|
+| `audit/tasks.py` | A task of 0.3.0 may be pending for an expired value, like any other | Weaker, and accepted: it is the documented outcome, and the final state allows no pending task. |
+| `audit/history.py` | The same on an archive that was damaged | **Weaker.** The excuse lasts for the rest of the run, so only a regression case and the item model still cover b53182ac. |
+| `a_stale_tablet_gives_a_small_relay_no_snapshots_…` | A budget of 16 MiB | Accepted. It had asserted a stall that is fixed, and two new tests cover the default budget. |
+| `joined_board_on_damaged_full_disk` | Fills the disk again before the refused write | As strict. It also requires that an acknowledged write survives a kill. |

@@ -1,6 +1,6 @@
 # Getting an archive's repairs into custody
 
-> An archive sends its repairs first, and divides a backlog among sessions.
+> An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs.
 
 ## Problem
 

@@ -60,6 +60,24 @@ its boards had about 120 kB each, its couriers room for 90 kB, and the only curr
 
 Seed 143 passes with it, also with a budget of 140 kB, which had left 2,988 deliveries open. Fleets without an archive now repeat requests in the simulator. Its memory and its time per save point were not measured.
 
+## An archive with a gap
+
+One destroyed entry on any board kept an archive from rebuilding every board. Unless a tablet's base snapshots helped, it showed each later retry for good, and joins of those boards waited (`log_gap_keeps_retry_on_archive`).
+
+| option | result |
+|---|---|
+| List the gap as missing, so that the operator writes it off | It removes saved data that the boards still show. Kept only where nothing else helps: a copy is in the gap, or the boards show a written-off entry. |
+| Replay only the slots whose operations are all in the log, as for lost versions | Not built. It fails for a draw from a supply whose create is in the gap. |
+| **Replay the log twice, and add what the board shows beyond the first replay to the second** | Chosen. It replaces the replay of single tasks. |
+
+A void write can have overwritten a version from the gap, and a void addition its `changed` stamp. Such a board is marked as unverified, so the entry's return or a peer's snapshot corrects it. If neither comes, the mark stays, and
+a tablet that has the retry only inside a snapshot refuses that board's snapshots.
+
+A temporary check left random entries out of each rebuild in the random histories, and compared the boards. All 27 that the rule called exact were equal byte for byte. Of 139 others, 136 had equal items.
+With a third of the entries left out, the rule called only 4 of 109 exact. Its time on a large archive was not measured.
+
+If a copy is destroyed before any device has compared the two, nothing tells a retry from another use of the id, and both count.
+
 ## A wrong clock and a restart
 
 The proof that an own copy is the retry lasted for one run. Storing it alone would be wrong with right clocks: a backup that has the first commit can be restored after another backup has committed the retry.

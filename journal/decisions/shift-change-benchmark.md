@@ -81,9 +81,9 @@ Twenty runs of each on a busy machine, with 40 `uneven` tablets that restart, wi
 | | measured, kB | limit, kB |
 |---|---|--:|
 | One tablet alone | 115.1 to 115.2 | 130 |
-| Eight tablets and two archives | 244 to 320 | 1,100 |
-| The same with one archive killed | 305 to 547 | 1,100 |
-| A crew of two at 2% loss, with a stall | 205 to 213 | 1,100 |
+| Eight tablets and two archives | 244 to 320 | 450 |
+| The same with one archive killed | 305 to 547 | 650 |
+| A crew of two at 2% loss, with a stall | 205 to 213 | 650 |
 
 The burst is not deterministic, since real processes upload in a different order in each run. So the tight limit is on the tablet alone,
-and the burst's catches only a regression of about four times. A burst this small also never reaches the archive's memory limit.
+and the burst's catches only a regression of about two times. Those limits were 1,100 kB before burst-repairs.md, which has the later figures. A burst this small also never reaches the archive's memory limit.

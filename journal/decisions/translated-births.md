@@ -112,7 +112,56 @@ One ambiguous item became wrong. Of the last seven, four were read and have the 
 
 *Hidden at the first read.* Six fleets that were upgraded while clients wrote had ten such items. Five had been deleted and were moved later, which the count ignores; in the two that were read, the delete is the task's latest key that the device has.
 One was the loser of two concurrent creates on one board. Four were on provisional tablets, and three of those showed a namesake instead. That is `provisional_repair_hides_task`: the tablet's repair joins a slot in which two tasks have merged.
-It is open, and no code was tried. No rule can assign an edit in such a slot, but the tablet could withhold its repair and list both tasks as pending.
+The next section has the fix.
+
+## Repairs on provisional devices
+
+A slot that two namesakes have passed has the keys of both, so a repair that follows them gives one task the other's values or board. The archive drops that repair, but every provisional device that applies it is wrong until snapshots arrive.
+
+| when to withhold a repair | verdict |
+|---|---|
+| Always | Every conflict of a unique id would be pending. Not built. |
+| The linked slots have different creates | It misses a namesake with the earlier create, whose other fields and later edits reach the task. Not sufficient. |
+| One slot has a second arrival | It misses a namesake that arrives after the task has left. Not built. |
+| **The creates differ, or the slots can have held more than one task** | Chosen. |
+
+That count is the sum of the slots' task balances, plus one for each board outside of them that a key names, and one for a delete. A move between two of the slots cancels, also if it has lost.
+So a device that stores all boards of a single task counts at most 1, and repairs as before. Keys lead only forward, so the count is repeated over all of the device's slots with that create. An archive [searches its boards](upgrade-audits.md) for them.
+
+Minimum versions replace the withheld repair. Slots with one create had them already. The due slot of another create now gives them too, for its edits, for a delete and for a move to an unstored board, since each can be on either task.
+Its create gives none, unless it was on that board: concurrent creates there are one task. Snapshots or translation end all of this, and the archive writes the repair.
+
+The cost is a pending task where the repair would have been right. A task with a unique id that has left for an unstored board and returned looks like two tasks, so its next conflict is pending until snapshots arrive. How often that happens was not measured.
+
+Sixteen variants of the case varied the order of creates, moves and deliveries, and the time of the upgrade. Two showed another cause: the task had its proven birth when the namesake's arrival and then its own departure came.
+That departure changed only the namesake's slot, so the task was on both boards. Such a slot now takes the birth away, as one with a surplus departure does.
+
+A slot that has merged two tasks still shows their mixture, as 0.3.0 did.
+
+A late delete of 0.3.0 in that order removed the namesake instead of the task (`late_delete_hides_provisional_namesake`). No local rule is exact: only the delete's causal past tells which task its author saw, and that can lead through entries
+on other boards.
+
+| option | verdict |
+|---|---|
+| Merge the two slots, as for a departure | Not built. It hides the surviving task in both histories. |
+| A minimum version in the slot with the birth | Not built. A move could copy it into an entry that no translation changes. |
+| **Merge them, take the delete out, and list the id as pending** | Chosen. The log tells it from a delete of this release, which names its task. The pending task can have the deleted one's values. |
+
+My first case had a translated move, so the rule for operations without a create already gave the right task. The new rule can list that id as pending too, since that choice is also a guess.
+
+A late edit of 0.3.0 in that order showed on the namesake (`late_edit_shows_on_provisional_namesake`). No local rule is exact here either, so the delete's rule now covers it.
+
+| when to merge the slots and list the id as pending | verdict |
+|---|---|
+| The provisional slot has a value that is later than its arrival | Not built. An edit can be earlier than a concurrent move, and a later value can replace it, so the log must decide. |
+| The log has an edit without facts that the other task lacks | Written, and dropped before it ran. *Wrong guess: only earlier releases write no facts.* This one writes none on a merged slot, so a tablet's own edit would be pending once snapshots separate the tasks (`provisional_edit_shows_on_namesake`). |
+| **A peer wrote that edit, and the provisional task has the earlier create** | Chosen. An edit of a merged slot goes to the later create, so it never meets this condition. |
+
+Each change of such a slot costs one pass over the log, which was not measured. The exception for the device's own edits has no test. A task that was created once never meets the condition, and `audit/tasks.py` checks only such tasks.
+
+If the provisional task has the later create, it still takes the edit (`late_edit_shows_on_later_create`, an expected failure). That is right if the author saw both tasks, and wrong if it saw only the other. The two operations differ only in their causal past.
+Withholding the id would be safe, but the operation also looks like a crew mate's edit of a merged slot in this release, which would then be pending until later snapshots come.
+By reasoning, a provisional task that has left the board before the edit arrives also takes it.
 
 ## What kept devices provisional
 
@@ -159,17 +208,68 @@ Two attempts failed:
   Now an archive's entries on an item are redirected together, and only if no other operation stays on it.
 - A move whose values fit no task of its source went to the only task that they fit. But a move of 0.3.0 also carries the values that its destination showed, so 24 fleets had 150 wrong items instead of 61. The rule now needs an empty destination.
 
-### What a redirection does not join
+### Verdicts
 
-These are reasoned, and have no case:
+A second attribution did not join all translations (`write_off_splits_translations`). I varied the operation, the namesake's path and age, the release that wrote, and the loss of the create, on real nodes:
 
-- Without a reissue nothing is redirected. If the only archive that had the move is destroyed, its translation can reach one archive through a tablet, while another has guessed.
-- A translated delete names no arrival, and no translated operation has an incarnation. If only those told the task from a namesake on that board, the second attribution repeats the guess.
-- A move that went to a namesake has that task's values, and keeps them.
+| the archive that had the move | scenarios | archives differed | after the fix |
+|---|--:|--:|--:|
+| is destroyed, and a relay has taken its translation to a third archive | 62 | 18 | 0 |
+| reissues it, and a namesake has been on the destination | 38 | 5 | 0 |
+
+In others the archives agreed on a wrong result, such as one edit on two tasks. No device can see the difference: its log has one translation, and neither the original nor the other one.
+
+| option | verdict |
+|---|---|
+| Attribute again from the surviving entries, and ignore the logged birth | It converges, but on the guess, and translation has removed the incarnations and names that other operations need. Not built. |
+| A notice that applies to any birth | Exclusion and the checks of snapshots need the birth that an operation leaves. Not built. |
+| **Each archive publishes a verdict for its own translation, and redirects its copy to the greatest verdict** | Chosen. A verdict is a `Redirection` to the same birth, which boards ignore unless it overrides another. |
+
+Only operations on shared ids that causally follow a write-off get a verdict, and only if a namesake has been on their board or their task has not. A verdict ranks by the late arrivals that its device knows,
+and then by how little the surviving entries explain it: a task that never reached the board was probably selected with the lost move. A redirected move drops the values of the namesake, and a repair carries the task's own.
+
+What failed:
+
+- I asked the causal past whether a task had reached the board. A placeholder has no dependencies, so the namesake had not either, and the guess won the tie. The whole log now answers.
+- A second attribution tied with the verdict of an archive that had only the user's later edit of the guessed item. It now ranks higher.
+- *Wrong guess: only archives translate differently.* A tablet with a whole log made a third translation, and another rebuilt its board from the destroyed archive's. After a write-off, a tablet that knows of an archive now takes such boards from snapshots.
+
+A fleet with a write-off and entries of 0.3.0 pays one pass over the log in each run of an archive, and two more if it has shared ids. All run in steps, and none was measured.
+The rank is a heuristic: archives agree, but two equal ranks are decided by the birth.
+
+### Two namesakes in one transaction
+
+I expected only that archives would differ, since a verdict names an entry and a board. Real nodes showed a lost edit, also with one archive (`write_off_drops_edit_of_namesake`). The operation without an arrival went to the task that the
+other operation named, and a slice keeps one operation for each key. The reissue's redirection then took that task's real edit away on the second archive.
+
+- An operation is never on a task that another of its entry has on that board. Nor is it on the board's only task, if its author showed a suffix and the log lacks the arrival that it names.
+  Without the suffix, that task can have left and returned by two lost moves.
+- Of an entry's operations on one board, the verdicts are on the one that the log explains least. Giving the operations the greatest verdicts was rejected on paper: two guesses outrank the task that both logs agree on.
+- An item of its own tied with the task that only the other archive could know, and won by its birth. It now ranks lower.
+
+### Translations that only tablets have
+
+A tablet replayed a destroyed archive's translation on the snapshots of its rebase, and passed it to a mate. They differed from the archive for good in 6 of 18 scenarios, also with a unique id (`tablet_keeps_translation_of_destroyed_archive`).
+
+| option | verdict |
+|---|---|
+| Mark the board whenever a tablet applies a translated operation after a write-off | Not built. Each new edit of such a task looks the same. |
+| Drop the entry if it contradicts a verdict, and replace the board | Not built. It misses a mate that has the result only from a snapshot. |
+| **A tablet issues the greatest verdict again for the birth in its own log** | Chosen. All 18 agree. Archives now also publish a verdict for an item of its own, with the lowest rank. |
+
+### Phantoms
+
+An operation without an arrival could make an item of its own although its task survived, so one task was on two boards (`write_off_doubles_*_of_0_3`). In one case a move fitted no task, since it carried an edit that
+had gone to such an item. In the other it fitted two, since the placeholder hid their creates from its causal past.
+
+Loosening the fit would have left the edit on an item of its own, and a translation must not read later entries. So the second attribution has one more rule: **an item without a create is the task whose create stamp and values its move carries,** with all its operations.
+
+Of 300 random fleets with a lost transaction of 0.3.0, one is still wrong: an edit went to a namesake that had left the board. The same entries survive if the lost move had brought that namesake back, so no rule is exact.
 
 ## Limits
 
 - Two provisional tasks can show as one until snapshots arrive. No local rule is exact: two arrivals from unstored boards look the same for one task and for two.
 - A gateway that applies an untranslated entry serves no replacement until it has met an archive again. So a crew that edits provisional tasks before each visit of a courier stays provisional. This is reasoned.
+- A translation gets no redirection if every log has dropped it before its verdict arrives, or if only tablets have it and its entry has a like operation on a namesake. Both are reasoned.
 - A late operation on a shared id costs an archive one pass over its log. An archive with damaged entries is provisional until they return or are written off.
 - An accepted conflict of a task that 0.4 or 0.5 had given a birth is listed again. This too is reasoned.

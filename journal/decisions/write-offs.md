@@ -65,6 +65,9 @@ two edits in one second, a reissue gave the winner that its original gave. In 0.
 **Open: a share of repairs that follows a lost share** (`repairs_wait_for_lost_share`). No code was tried. Independent writers do not suffice, since each commit also depends on the one before.
 Each share would need the whole head set and dependencies by slot, and `unforwarded` assumes one order. An archive cannot write the gap off by itself: those entries may have been archived and followed by users' edits.
 
+**Two of 2,000 further seeds of the combined model listed a move without a rival.** In one, an archive's substitute create on another board counted as a move, and lost to the reissued create (`substitute_create_is_listed_as_lost_move`). It is no move now.
+In the other, a delete followed a move through a written-off move back. The surviving entries equal those of a concurrent delete, so the oracle now allows that.
+
 ## Versions that a repair or a move has copied
 
 A repair has the winning key of its task, and a move its values. If those came from an entry that was then written off, they stayed without the rest of its transaction. The combined
@@ -85,7 +88,19 @@ model allowed that. Without the allowance, 18 of about 1,700 seeds failed: moves
 - **A wrong report heals itself.** The original stays in its slot, and a repair carries it again. So the search does not wait for other missing entries.
 - **A task whose create is lost keeps none of its values,** also if a move has carried them. A task that was only edited never had them.
 
-Five regression cases and two tests had expected the task on the destination of the written-off move. Substitutes remain for a field that only the lost entry had set, and for logs with gaps.
+Five regression cases and two tests had expected the task on the destination of the written-off move. Substitutes remain for a field that only the lost entry had set, and for a gap in the log of the task itself.
+
+### Logs with gaps
+
+One destroyed entry on any board turned the search off for good, so a written-off move stayed without its draw (`log_gap_keeps_written_off_move`). Searching was not enough: such an archive cannot rebuild a board either.
+
+| Option | Verdict |
+|---|---|
+| Let the operator write the destroyed entry off | Rejected on paper. It removes saved data that the boards still show. |
+| Rebuild a board if its replay equals what it shows | Not built. It fails if the gap is on another item of that board. |
+| **Report and replay a task if the log has as many of its operations as its slots have counted** | Chosen. It costs three more passes over the log for each report, and a report names at most 64 versions, since one without ids would cover unproven tasks. Not measured. |
+
+The report still needs that proof. The replay is now [that of void copies](repeated-requests.md#an-archive-with-a-gap), which needs none.
 
 ### The search after an upgrade
 

@@ -1,5 +1,5 @@
 """Expected: a crew sees an alert on a board that is closed afterwards, also behind a backlog of its other alerts.
-Open: the catch-up overtakes the backlog, so the tablet leaves the closed board before that alert arrives.
+Without the fix: the catch-up overtakes the backlog, and the tablet leaves the closed board before that alert.
 """
 
 from support.api import update_board

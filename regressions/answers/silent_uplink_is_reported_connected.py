@@ -22,6 +22,7 @@ proxy = StallingProxy(archive)
 complete_meeting(tablet, proxy, metered=True, live=True)
 complete_meeting(idle_tablet, archive, metered=True, live=True, relay=False)
 if not IS_CONTROL:
+    proxy.stalls_redials = True
     proxy.stall_connections()
 archive.commit_operations(build_create(orders, "evacuate"))
 for _ in range(SILENCE_S):

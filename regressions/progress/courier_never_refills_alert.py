@@ -1,6 +1,6 @@
 """Expected: an alert is as durable as a transaction. After an archive's restore, a courier's round trips take both from
 their author to the archive, and on to the crew.
-Open: on an uplink, a courier uploads only the latest kilobyte of the alerts that an archive has once confirmed.
+Without the fix: on an uplink, a courier uploads only the latest kilobyte of the alerts that an archive has confirmed.
 """
 
 from support.case import IS_CONTROL, check_condition

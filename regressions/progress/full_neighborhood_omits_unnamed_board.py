@@ -1,5 +1,5 @@
 """Expected: a join completes in one round trip of a relay, whatever replica sets other tablets have (B2, R10).
-Open: of a request that exceeds the room in its neighborhood, the relay omits the boards whose names it lacks.
+0.5.0: of a request that exceeds the room in its neighborhood, the relay omits the boards whose names it lacks.
 """
 
 from support.full_neighborhood import check_join_through_full_relay

@@ -1,5 +1,6 @@
 """Expected: a damaged tablet without any space reads its joined board, answers a repeated request and uploads its saved
-edit. It refuses a new write with `storage_full`, and accepts it once space is freed (S11, S16, S17, B6).
+edit. It refuses a write that does not fit with `storage_full`, and accepts one once space is freed
+(S11, S16, S17, B6).
 An earlier fix: the tablet does not start.
 """
 
@@ -12,6 +13,17 @@ from support.fleet import ApiError, Fleet
 from support.meetings import complete_join, complete_meeting
 from support.operations import build_draw, build_large_task, build_supply
 from support.volumes import Volume
+
+
+def try_commit(*operations):
+    """Returns whether `tablet` has acknowledged `operations`. Any refusal must be `storage_full`."""
+    try:
+        tablet.commit_operations(*operations)
+    except ApiError as error:
+        assert "storage_full" in str(error), error
+        return False
+    return True
+
 
 fleet = Fleet()
 volume = Volume(fleet, "tablet", size_mib=32)
@@ -38,15 +50,20 @@ assert read_count(tablet, board) == 39
 assert tablet.commit_operations(*operations, request_id="draw") == first_id
 mate.sync_with(tablet)
 assert read_count(mate, board) == 39
+expected_count = 37
 if not IS_CONTROL:
-    try:
-        tablet.commit_operations(build_draw(board, 100))
-        check_condition(False, "a write without any space is acknowledged")
-    except ApiError as error:
-        assert "storage_full" in str(error), error
+    # Deleting the damaged store frees space, in which a new one can fit.
+    volume.fill_space()
+    tasks = [build_large_task(board, f"refused-{index}", 200_000) for index in range(4)]
+    is_saved = try_commit(build_draw(board, 100), *tasks)
+    check_condition(not is_saved, "a write without any space is acknowledged")
+    if try_commit(build_draw(board, 10)):
+        expected_count -= 10
+        tablet.kill()
+        check_condition(read_count(tablet.start(), board) == 29, "an acknowledged write is lost")
     volume.free_space()
 tablet.commit_operations(build_draw(board, 2))
 tablet.kill()
 complete_meeting(tablet.start(), mate)
 counts = [read_count(node, board) for node in (tablet, mate)]
-check_condition(counts == [37, 37], f"expected the counts [37, 37], got {counts}")
+check_condition(counts == [expected_count] * 2, f"expected the count {expected_count} twice, got {counts}")

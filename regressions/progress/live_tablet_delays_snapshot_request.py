@@ -1,4 +1,4 @@
-"""Expected: an edit follows a chain of live sessions (B2). Open: the relay with the uplink has compacted past the
+"""Expected: an edit follows a chain of live sessions (B2). 0.5.0: the relay with the uplink has compacted past the
 edit, and the tablet asks for snapshots only after two further meetings, which a live session counts 10 minutes apart.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a partitioned tablet downloads each snapshot once.
-Open: it downloads unusable ones again in every meeting.
+0.5.0: it downloads unusable ones again in every meeting.
 """
 
 import contextlib

@@ -33,6 +33,7 @@ for index in range(PHOTO_COUNT):
 
 proxies = [StallingProxy(archive) for _ in tablets]
 for tablet, proxy in zip(tablets, proxies, strict=False):
+    proxy.stalls_redials = True
     proxy.stall_connections(after_bytes=100_000)
     peer = {"address": f"127.0.0.1:{proxy.listen_port}", "metered": True, "relay": False}
     tablet.send_request("PATCH", "/v1/peers", {"add": [peer]})

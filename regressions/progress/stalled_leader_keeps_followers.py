@@ -27,6 +27,7 @@ author.commit_operations(
 assert follower.sync_with(leader, live=True)["complete"]
 
 proxy = StallingProxy(archive)
+proxy.stalls_redials = True
 proxy.stall_connections(after_bytes=20_000)
 leader.send_request("PATCH", "/v1/peers", {"add": [{"address": f"127.0.0.1:{proxy.listen_port}", "metered": True}]})
 assert proxy.has_stalled.wait(60)

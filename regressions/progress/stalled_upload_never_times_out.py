@@ -25,13 +25,22 @@ assert (
     is not None
 )
 
+# A redial would continue the session before its timeout.
+proxy.stalls_redials = True
 # The control stalls the connection before the upload instead of during it.
 proxy.stall_connections(after_bytes=0 if IS_CONTROL else 20_000)
 fields = {"photo": build_random_text(250_000, 1)}
 transaction_id = tablet.commit_operations({"op": "create", "board": board, "item": "report", "fields": fields})
 assert proxy.has_stalled.wait(60), "the upload did not start"
 
-duration_s = wait_until(lambda: tablet.get_transaction_state(transaction_id) == "archived", SILENCE_S, interval_s=1)
+
+def is_archived():
+    if not tablet.get_status()["sessions"]:
+        proxy.stalls_redials = False
+    return tablet.get_transaction_state(transaction_id) == "archived"
+
+
+duration_s = wait_until(is_archived, SILENCE_S, interval_s=1)
 status = tablet.get_status()
 print(
     "archived after",

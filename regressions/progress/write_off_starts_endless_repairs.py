@@ -6,47 +6,56 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
+from support.substitute import create_log_gap, locate_task
 
 REQUEST_TIMEOUT_S = 10
 
-fleet = Fleet()
-archive = fleet.add_node("archive", is_archive=True)
-first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
-archive.commit_operations(build_create(first, "task", {"b": 1, "c": 1}))
-witness = add_holder(fleet, "witness", archive, other)
-editor, crew, mover = (add_holder(fleet, name, archive, first, second) for name in ("editor", "crew", "mover"))
-backup = archive.create_backup()
 
+def run_scenario(has_log_gap):
+    fleet = Fleet()
+    archive = fleet.add_node("archive", is_archive=True)
+    first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
+    archive.commit_operations(build_create(first, "task", {"b": 1, "c": 1}))
+    if has_log_gap:
+        create_log_gap(fleet, archive, first, "c", 1)
+    witness = add_holder(fleet, "witness", archive, other)
+    editor, crew, mover = (add_holder(fleet, name, archive, first, second) for name in ("editor", "crew", "mover"))
+    backup = archive.create_backup()
 
-def meet_archive(*nodes):
-    for node in nodes:
-        body = {"address": f"127.0.0.1:{archive.listen_port}", "relay": False, "metered": True}
-        try:
-            node.send_request("POST", "/v1/sync", body, timeout_s=REQUEST_TIMEOUT_S)
-        except TimeoutError:
-            fleet.close()
-            check_condition(False, f"the meeting of {node.name} with the archive exceeded {REQUEST_TIMEOUT_S} s")
+    def meet_archive(*nodes):
+        for node in nodes:
+            body = {"address": f"127.0.0.1:{archive.listen_port}", "relay": False, "metered": True}
+            try:
+                node.send_request("POST", "/v1/sync", body, timeout_s=REQUEST_TIMEOUT_S)
+            except TimeoutError:
+                fleet.close()
+                check_condition(False, f"the meeting of {node.name} with the archive exceeded {REQUEST_TIMEOUT_S} s")
 
+    def restore_and_write_off():
+        meet_archive(witness)
+        archive.restore_backup(backup)
+        meet_archive(witness)
+        for row in archive.get_status()["missing"]:
+            fleet.run_command("write-off", row["first"], row["last"], "--yes", "--data-dir", archive.directory)
 
-def restore_and_write_off():
-    meet_archive(witness)
-    archive.restore_backup(backup)
-    meet_archive(witness)
-    for row in archive.get_status()["missing"]:
-        fleet.run_command("write-off", row["first"], row["last"], "--yes", "--data-dir", archive.directory)
-
-
-editor.commit_operations(build_set(first, "task", d=2))
-mover.commit_operations(build_set(first, "task", b=2), build_move(first, "task", second))
-meet_archive(mover, editor)
-restore_and_write_off()
-meet_archive(editor, crew)
-crew.commit_operations(build_move(first, "task", second))
-crew.commit_operations(build_move(second, "task", first))
-meet_archive(crew, mover, editor)
-if not IS_CONTROL:
+    editor.commit_operations(build_set(first, "task", d=2))
+    mover.commit_operations(build_set(first, "task", b=2), build_move(first, "task", second))
+    meet_archive(mover, editor)
     restore_and_write_off()
-meet_archive(*[editor, mover, crew] * 3)
-fields = {node.name: node.read_items(first).get("task", {}).get("fields") for node in (archive, editor, crew, mover)}
-fleet.close()
-check_condition(all(value == {"b": 2, "c": 1, "d": 2} for value in fields.values()), f"the fields are {fields}")
+    meet_archive(editor, crew)
+    if locate_task(archive, first, second, has_log_gap) == first:
+        crew.commit_operations(build_move(first, "task", second))
+    crew.commit_operations(build_move(second, "task", first))
+    meet_archive(crew, mover, editor)
+    if not IS_CONTROL:
+        restore_and_write_off()
+    meet_archive(*[editor, mover, crew] * 3)
+    fields = {
+        node.name: node.read_items(first).get("task", {}).get("fields") for node in (archive, editor, crew, mover)
+    }
+    fleet.close()
+    check_condition(all(value == {"b": 2, "c": 1, "d": 2} for value in fields.values()), f"the fields are {fields}")
+
+
+run_scenario(has_log_gap=True)
+run_scenario(has_log_gap=False)

@@ -17,8 +17,10 @@ editor, mate, late = (add_holder(fleet, name, mover, *boards) for name in ("edit
 late.commit_operations(build_set(source, "task", crew="C-8"))
 set_persistent_clocks(fleet, 60)
 editor.commit_operations(build_set(source, "task", status="done"))
-move_id = mover.commit_operations(build_set(source, "task", crew="C-9"), build_move(source, "task", destination))
-# The editor's repair names the stamp of the new `crew`, without its value.
+move_id = mover.commit_operations(
+    build_set(source, "task", crew="C-9", truck=4), build_move(source, "task", destination)
+)
+# The editor's repair names the stamps of `crew` and `truck`, without their values. Only `truck` needs a substitute.
 complete_meeting(editor, mover)
 mover.kill()
 if not IS_CONTROL:
@@ -30,5 +32,5 @@ if not IS_CONTROL:
 sync_through(mate, editor, must_complete=False)
 sync_through(mate, late, editor, must_complete=False)
 shown = [item["fields"] for board in boards for item in mate.read_items(board).values()]
-expected = [{"crew": "C-9" if IS_CONTROL else "C-8", "status": "done"}]
+expected = [{"status": "done"} | ({"crew": "C-9", "truck": 4} if IS_CONTROL else {"crew": "C-8"})]
 check_condition(shown == expected, f"the mate shows {shown}, expected {expected}")

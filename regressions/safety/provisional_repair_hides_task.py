@@ -1,5 +1,5 @@
 """Expected: an upgraded tablet keeps showing a task of 0.3.0 whose namesake has concurrently moved to its former board.
-Open: the tablet's repair joins both, so it shows the namesake's values in place of the task until snapshots arrive.
+Once: the tablet's repair joined both, so it showed the namesake's values in place of the task until snapshots arrived.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,12 +1,21 @@
 """A move of a task of 0.3.0 is written off and reissued, and operations that name no birth have followed it."""
 
-from .clocks import set_clocks
+import itertools
+
+from .clocks import DAY_S, EXPIRY_OPTIONS, set_clocks, set_persistent_clocks
 from .fleet import Fleet
 from .meetings import add_holder, complete_meeting, sync_own_boards, sync_through
 from .operations import build_create, build_delete, build_move, build_set
 from .upgrades import upgrade_nodes, use_previous_release
 
 BOARD_NAMES = ("source", "other", "target", "next")
+NAMESAKE_PATHS = {
+    None: [],
+    "other": ["other"],
+    "target": ["other", "target"],
+    "passed": ["other", "target", "other"],
+    "next": ["other", "target", "next"],
+}
 
 
 def build_operation(name, boards):
@@ -29,33 +38,53 @@ def list_items(node, boards):
 
 
 def run_late_reissue(
-    operations, *, namesake="other", is_provisional=False, loses_create=False, later=(), has_write_off=True
+    operations,
+    *,
+    namesake="other",
+    namesake_fields=None,
+    is_namesake_newer=False,
+    is_provisional=False,
+    loses_create=False,
+    later=(),
+    translator="archive",
+    has_write_off=True,
 ):
     """Returns the items of both archives, and of a tablet with the boards `target` and `next`.
 
     The task `first` moves from `source` to `target`, where a tablet commits `operations`: under 0.3.0, or after its
-    upgrade if `is_provisional`. The older task `second` has its id, and is on the board `namesake`, or has `passed`
-    through `target`. The tablet commits the operations `later` between the write-off and the reissue.
+    upgrade if `is_provisional`. The task `second` has its id, and takes the path `NAMESAKE_PATHS[namesake]`. The tablet
+    commits the operations `later` between the write-off and the reissue.
+
+    The archive `remote` has the move. It translates the operations of 0.3.0, and also provisional ones unless
+    `translator` is `archive`. With `destroyed` or `mate`, it is destroyed before any reissue. Its translation survives
+    in a third archive or in a second tablet, whose items are returned instead of its own.
     """
     use_previous_release()
     fleet = Fleet()
     archive, remote = (fleet.add_node(name, is_archive=True) for name in ("archive", "remote"))
     boards = {name: archive.create_board() for name in BOARD_NAMES}
     source, other, target, following = boards.values()
-    if namesake:
-        archive.commit_operations(build_create(other, "1", {"title": "second"}))
-    if namesake in ("target", "passed"):
-        archive.commit_operations(build_move(other, "1", target))
-    if namesake == "passed":
-        archive.commit_operations(build_move(target, "1", other))
     create = build_create(source, "1", {"title": "first"})
-    if not loses_create:
+    if is_namesake_newer:
+        archive.commit_operations(create)
+    if namesake:
+        archive.commit_operations(build_create(other, "1", {"title": "second"} | (namesake_fields or {})))
+    for start, end in itertools.pairwise(NAMESAKE_PATHS[namesake]):
+        archive.commit_operations(build_move(boards[start], "1", boards[end]))
+    if not (loses_create or is_namesake_newer):
         archive.commit_operations(create)
     author = fleet.add_node("author", "--relay-budget", "0")
     author.change_replica_set(join=[source])
     sync_own_boards(author, archive)
     tablet = add_holder(fleet, "tablet", archive, target, following, options=("--relay-budget", "0"))
     complete_meeting(remote, archive)
+    if translator == "mate":
+        mate = add_holder(fleet, "mate", archive, target, following, options=("--relay-budget", "0"))
+    if translator == "destroyed":
+        third = fleet.add_node("third", is_archive=True)
+        complete_meeting(third, archive)
+        upgrade_nodes(third)
+        use_previous_release()
     set_clocks(fleet, 60)
     author.change_replica_set(join=[target])
     sync_own_boards(author, archive)
@@ -69,10 +98,32 @@ def run_late_reissue(
     for name in operations:
         tablet.commit_operations(build_operation(name, boards))
     if not is_provisional:
-        sync_own_boards(tablet, remote)
+        if translator in ("archive", "remote"):
+            sync_own_boards(tablet, remote)
         upgrade_nodes(archive, remote, tablet)
     if has_write_off:
         tablet.sync_with(archive)
+    if translator == "remote":
+        sync_own_boards(tablet, remote)
+    if translator == "mate":
+        upgrade_nodes(mate)
+        sync_own_boards(tablet, remote)
+        sync_own_boards(mate, remote)
+    if translator == "destroyed":
+        relay = add_holder(fleet, "relay", remote, other, options=EXPIRY_OPTIONS)
+        # The relay drops the move as aged history before it receives the operations.
+        for day_count in (1, 10, 20):
+            set_persistent_clocks(fleet, day_count * DAY_S)
+            complete_meeting(relay, remote)
+        sync_own_boards(tablet, remote)
+        complete_meeting(relay, remote)
+        relay.sync_with(third)
+    if translator in ("destroyed", "mate"):
+        if not has_write_off:
+            complete_meeting(archive, remote)
+        remote.kill()
+        remote = mate if translator == "mate" else third
+    if has_write_off:
         for transaction_id in lost_ids:
             fleet.request_write_off(transaction_id, archive)
         assert not archive.get_status()["missing"]

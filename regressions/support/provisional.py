@@ -1,5 +1,7 @@
 """Two tasks of 0.3.0 with one id on one board, which tablets behind relays show as one until snapshots arrive."""
 
+import time
+
 from support.case import check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_own_boards
@@ -10,15 +12,17 @@ from support.upgrades import upgrade_nodes, use_previous_release
 class ProvisionalCamp:
     """The tablets meet only `relay`, which meets only `courier`. They store the boards `target` and `other`."""
 
-    def __init__(self, tablet_count=1):
+    def __init__(self, tablet_count=1, reverses_moves=False):
         use_previous_release()
         self.fleet = fleet = Fleet()
         self.archive = archive = fleet.add_node("archive", is_archive=True)
         *sources, self.target, self.other, self.spare = (archive.create_board() for _ in range(5))
         archive.commit_operations(*(build_create(board, "1", {"title": board}) for board in sources))
         movers = [add_holder(fleet, board, archive, board, self.target) for board in sources]
-        for mover in movers:
+        for mover in reversed(movers) if reverses_moves else movers:
             mover.commit_operations(build_move(mover.name, "1", self.target))
+            # Stamps order concurrent moves only to the second.
+            time.sleep(1.1 * reverses_moves)
         for mover in movers:
             complete_meeting(mover, archive)
         self.tablets = [fleet.add_node(f"tablet-{index}", "--relay-budget", "0") for index in range(tablet_count)]

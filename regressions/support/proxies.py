@@ -35,7 +35,7 @@ class StallingProxy:
 
     def __init__(self, target):
         self.target, self.stall_events, self.sockets = target, [], []
-        self.remaining_bytes = None
+        self.remaining_bytes, self.stalls_redials = None, False
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 32 << 10)
         self.listen_port = self.listener.getsockname()[1]
@@ -43,7 +43,8 @@ class StallingProxy:
         threading.Thread(target=self.accept_connections, daemon=True).start()
 
     def stall_connections(self, after_bytes=0):
-        """Stalls the open connections once they have carried `after_bytes` more. Later connections work."""
+        """Stalls the open connections once they have carried `after_bytes` more. Later connections work, unless
+        `stalls_redials` is set."""
         self.remaining_bytes = after_bytes or None
         if not after_bytes:
             for event in self.stall_events:
@@ -58,6 +59,8 @@ class StallingProxy:
                 server.connect(("127.0.0.1", self.target.listen_port))
                 self.sockets += [client, server]
                 self.stall_events.append(is_stalled)
+                if self.stalls_redials and self.has_stalled.is_set():
+                    is_stalled.set()
                 for pair in [(client, server), (server, client)]:
                     threading.Thread(target=self.forward_bytes, args=(*pair, is_stalled), daemon=True).start()
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use mimalloc::MiMalloc;
 use ridgesync::Node;
 
+/// The shortest time between two checks of the role.
 const ROLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// With fewer sessions an archive's planners are mostly idle, and mimalloc would only cost it about 10 MB for each.
@@ -28,11 +29,15 @@ pub fn enable_mimalloc() {
 
 /// Uses mimalloc from the first session of a gateway or courier until it gets boards of its own. It serves a whole camp
 /// at once, and its threads would queue for the single arena that keeps a tablet small. An archive uses it once it has had
-/// many sessions. Never returns.
+/// many sessions, or one with another archive. Never returns.
 pub async fn select_allocator_by_role(node: &Node) {
+    let mut activity = node.watch_activity();
     loop {
         if node.info().is_archive {
-            if node.list_sessions().len() >= MIN_ARCHIVE_SESSION_COUNT {
+            let sessions = node.list_sessions();
+            if sessions.len() >= MIN_ARCHIVE_SESSION_COUNT
+                || sessions.iter().any(|session| session.is_peer_archive)
+            {
                 enable_mimalloc();
             }
         } else if node.view().has_own_boards() {
@@ -41,6 +46,7 @@ pub async fn select_allocator_by_role(node: &Node) {
             enable_mimalloc();
         }
         tokio::time::sleep(ROLE_CHECK_INTERVAL).await;
+        activity.wait_for_activity().await;
     }
 }
 
@@ -76,7 +82,8 @@ unsafe impl GlobalAlloc for SwitchableAllocator {
     }
 }
 
-fn is_mimalloc_enabled() -> bool {
+/// Whether new allocations use mimalloc.
+pub fn is_mimalloc_enabled() -> bool {
     IS_MIMALLOC_ENABLED.load(Ordering::Acquire)
 }
 

@@ -74,9 +74,18 @@ impl<A: clap::Args> WithClient<A> {
 impl ClientOptions {
     /// Runs `command` with a client.
     pub fn run(self, command: impl FnOnce(&Client, Output) -> Result<()>) -> Result<()> {
-        let address = self.api_address.filter(|_| !self.overridden.api_address);
-        let token = self.token.filter(|_| !self.overridden.token);
-        let client = match (&address, &token, &self.data_directory) {
+        command(&self.connect()?, self.output)
+    }
+
+    pub fn output(&self) -> Output {
+        self.output
+    }
+
+    /// Creates the client of the selected node.
+    pub fn connect(&self) -> Result<Client> {
+        let address = self.api_address.as_ref().filter(|_| !self.overridden.api_address);
+        let token = self.token.as_ref().filter(|_| !self.overridden.token);
+        Ok(match (address, token, &self.data_directory) {
             (Some(address), Some(token), _) => Client::new(address, token.trim()),
             (Some(address), None, Some(directory)) => {
                 Client::new(address, &ridgesync::read_api_token(directory)?)
@@ -85,8 +94,7 @@ impl ClientOptions {
             (_, _, None) => bail!(
                 "no device is selected. Pass --data-dir DIR or set RIDGESYNC_DATA_DIR, or pass both --api and --token"
             ),
-        };
-        command(&client, self.output)
+        })
     }
 }
 
@@ -99,6 +107,7 @@ pub fn get_advice(error: &anyhow::Error) -> Option<&'static str> {
     Some(match error.code()? {
         "board_not_replicated" => "Join the board with `ridgesync board join BOARD`, then sync.",
         "board_joining" => "Sync with a device that stores the board: `ridgesync sync HOST:PORT`.",
+        "board_forbidden" => "`ridgesync grant DEVICE GROUP` gives access, which arrives with the next sync.",
         "board_closed" => "`ridgesync board reopen BOARD` reopens it on every device.",
         "item_not_found" => "`ridgesync board show BOARD` lists the items of a board.",
         "precondition_failed" => "Nothing was written. `ridgesync item show ITEM` shows the present values.",
@@ -113,6 +122,7 @@ pub fn get_advice(error: &anyhow::Error) -> Option<&'static str> {
             "Check that the address is the peer's --listen address, and that both devices are in \
                             `ridgesync devices` and not revoked."
         }
+        "wrong_passphrase" => "Pass the passphrase of the export with --passphrase-file.",
         "cursor_expired" => "Read the boards again, and watch without --after.",
         _ => return None,
     })

@@ -75,6 +75,8 @@ impl Directory {
             state: BoardStatus::Absent,
             closed: false,
             current_as_of_s: None,
+            access_group: None,
+            is_forbidden: false,
         })
     }
 
@@ -150,6 +152,11 @@ impl Directory {
 
     /// Fails, and says what to do, unless the board is active.
     pub fn check_active(&self, id: BoardId) -> Result<()> {
+        if let Some(BoardInfo { is_forbidden: true, access_group: Some(group), .. }) = self.get_board(id) {
+            bail!(
+                "this device has no grant of access group {group:?}, which board {id} belongs to (board_forbidden)"
+            );
+        }
         match self.get_state(id) {
             BoardStatus::Active => Ok(()),
             BoardStatus::Joining => bail!(

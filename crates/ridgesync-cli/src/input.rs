@@ -36,3 +36,11 @@ pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     io::stdin().read_to_end(&mut bytes).context("cannot read standard input")?;
     Ok(bytes)
 }
+
+/// Opens the regular file at `path`, whose length is known.
+pub fn open_file(path: &Path) -> Result<fs::File> {
+    if path.exists() && !path.is_file() {
+        bail!("{} is not a file", path.display());
+    }
+    fs::File::open(path).with_context(|| format!("cannot read {}", path.display()))
+}

@@ -24,8 +24,8 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    alert, board, compact, conflicts, contacts, enrollment, find, history, item, links, node, notice, peer,
-    status, sync, transaction, watch,
+    access, alert, assignment, attachment, backup, board, bundle, compact, conflicts, contacts, enrollment,
+    enrollment_request, find, history, item, links, node, notice, peer, status, sync, transaction, watch,
 };
 use crate::interchange::{export, import};
 
@@ -44,12 +44,19 @@ enum Command {
     Demo,
     /// Create a fleet: its certificate authority and device register
     Init(enrollment::FleetArguments),
-    /// Create a device's identity in an empty data directory
+    /// Create the identity of one device, or of many, in empty data directories
     Enroll(enrollment::EnrollArguments),
+    /// Enroll a device whose key never leaves it: request, approve and complete
+    #[command(subcommand)]
+    Enrollment(enrollment_request::EnrollmentCommand),
+    /// Create a directory with which a camp enrolls some tablets, without the fleet's key
+    Delegate(enrollment::DelegateArguments),
     /// Run a device until SIGTERM or Ctrl-C
     Node(node::NodeArguments),
     /// List, create, show, search, join, leave, rename and close boards
     Board(WithClient<board::BoardArguments>),
+    /// Give a crew a set of boards, and make a tablet follow it
+    Assignment(WithClient<assignment::AssignmentArguments>),
     /// Show, create, edit and delete tasks and supplies
     Item(WithClient<item::ItemArguments>),
     /// Find items across boards in one atomic view, and watch how the result changes
@@ -64,8 +71,12 @@ enum Command {
     Watch(WithClient<watch::WatchArguments>),
     /// Send, list and acknowledge urgent messages
     Alert(WithClient<alert::AlertArguments>),
+    /// Add, fetch and remove the files that fields refer to
+    Attachment(WithClient<attachment::AttachmentArguments>),
     /// Exchange changes with another device once
     Sync(WithClient<sync::SyncArguments>),
+    /// Exchange changes through a file, where no link exists
+    Bundle(WithClient<bundle::BundleArguments>),
     /// List, add and remove the peers that the node keeps dialing, and redial them after a network change
     Peer(WithClient<peer::PeerArguments>),
     /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
@@ -88,9 +99,17 @@ enum Command {
     Console(client::ClientOptions),
     /// Drop the history that an archive stores, to free disk space
     Compact(client::ClientOptions),
-    /// List the devices of a fleet
+    /// Write a verified copy of a data directory, while its node keeps running
+    Backup(backup::BackupArguments),
+    /// List the devices and delegates of a fleet
     Devices(enrollment::FleetArguments),
-    /// Exclude a lost device from the fleet, permanently
+    /// Give devices the key of an access group, which the first grant creates
+    Grant(WithClient<access::AccessArguments>),
+    /// End the grants of devices, and give the rest of their access group a new key
+    Withdraw(WithClient<access::AccessArguments>),
+    /// List the access groups and their devices
+    Groups(client::ClientOptions),
+    /// Exclude a lost device or delegate from the fleet, permanently
     Revoke(WithClient<notice::RevokeArguments>),
     /// Declare transactions lost, so that those waiting for them can be shown
     WriteOff(WithClient<notice::WriteOffArguments>),
@@ -122,8 +141,11 @@ fn run_command(command: Command) -> Result<()> {
         Command::Demo => fleet_tools::run_demo(),
         Command::Init(arguments) => enrollment::init_fleet(arguments),
         Command::Enroll(arguments) => enrollment::enroll_device(arguments),
+        Command::Enrollment(command) => enrollment_request::run_enrollment_command(command),
+        Command::Delegate(arguments) => enrollment::create_delegate(arguments),
         Command::Node(arguments) => node::run_node(arguments),
         Command::Board(arguments) => arguments.run(board::run_board_command),
+        Command::Assignment(arguments) => arguments.run(assignment::run_assignment_command),
         Command::Item(arguments) => arguments.run(item::run_item_command),
         Command::Find(arguments) => arguments.run(find::find_items),
         Command::Move(arguments) => arguments.run(transaction::move_task),
@@ -131,7 +153,9 @@ fn run_command(command: Command) -> Result<()> {
         Command::Request(arguments) => arguments.run(transaction::print_request_outcome),
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
         Command::Alert(arguments) => arguments.run(alert::run_alert_command),
+        Command::Attachment(arguments) => arguments.run(attachment::run_attachment_command),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
+        Command::Bundle(arguments) => arguments.run(bundle::run_bundle_command),
         Command::Peer(arguments) => arguments.run(peer::run_peer_command),
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),
@@ -147,7 +171,11 @@ fn run_command(command: Command) -> Result<()> {
             output.print(&json!({ "url": client.console_url() }), || client.console_url())
         }),
         Command::Compact(options) => options.run(compact::compact_history),
+        Command::Backup(arguments) => backup::create_backup(arguments),
         Command::Devices(arguments) => enrollment::list_devices(arguments),
+        Command::Grant(arguments) => arguments.run(access::grant_access),
+        Command::Withdraw(arguments) => arguments.run(access::withdraw_access),
+        Command::Groups(options) => options.run(access::list_groups),
         Command::Revoke(arguments) => arguments.run(notice::revoke_device),
         Command::WriteOff(arguments) => arguments.run(notice::write_off_transactions),
         #[cfg(feature = "fleet")]

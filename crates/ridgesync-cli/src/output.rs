@@ -48,6 +48,11 @@ pub fn print_warning(message: &str) {
     let _ = writeln!(io::stderr(), "warning: {}", escape_controls(message));
 }
 
+/// Prints a line to standard error, for a command whose standard output is data.
+pub fn print_note(message: &str) {
+    let _ = writeln!(io::stderr(), "{}", escape_controls(message));
+}
+
 /// Shortens a value from the input for use in a message.
 pub fn shorten_value(text: &str) -> Cow<'_, str> {
     elide_middle(text, 120)

@@ -8,7 +8,8 @@ const SHIFT_CHANGE: &str = "benchmark shift-change --workload uneven --gateways=
 /// Less would mean that the link's bytes are not counted.
 const MIN_SHIFT_CHANGE_BYTES: f64 = 20_000.0;
 const MAX_ALONE_BYTES: f64 = 130_000.0;
-const MAX_BURST_BYTES: f64 = 1_100_000.0;
+const MAX_BURST_BYTES: f64 = 450_000.0;
+const MAX_FAULT_BYTES: f64 = 650_000.0;
 
 fn run_fleet_command(directory: &Path, arguments: &str) -> Output {
     let mut command = Command::new(env!("CARGO_BIN_EXE_ridgesync"));
@@ -47,7 +48,7 @@ fn a_shift_change_stays_within_its_bytes() {
     };
     let burst = run_shift_change("--sessions 8 --running-archives 2 --fault kill --no-bound");
     assert_worst_bytes(&burst, "bytes until settled", MAX_BURST_BYTES);
-    assert_worst_bytes(&burst, "kill: bytes until settled", MAX_BURST_BYTES);
+    assert_worst_bytes(&burst, "kill: bytes until settled", MAX_FAULT_BYTES);
     let alone = run_shift_change("--sessions 1");
     assert_worst_bytes(&alone, "bytes until settled", MAX_ALONE_BYTES);
     let ratio = get_figure(&alone, "bytes until current", "worst")
@@ -62,7 +63,7 @@ fn a_crew_catches_up_over_a_lossy_packet_link_that_stalls() {
     let link = "--link-bytes-per-s 100000 --round-trip-ms 200 --loss-percent 2 --fault stall=1";
     let arguments = format!("{SHIFT_CHANGE} --sessions 2 --crew-size 2 --no-bound {link}");
     let stdout = read_stdout(run_fleet_command(directory.path(), &arguments));
-    assert_worst_bytes(&stdout, "stall=1: bytes until settled", MAX_BURST_BYTES);
+    assert_worst_bytes(&stdout, "stall=1: bytes until settled", MAX_FAULT_BYTES);
     let [stream_bytes, packet_bytes] =
         ["bytes until current", "the same in packets"].map(|label| get_figure(&stdout, label, "worst"));
     assert!(packet_bytes > 1.03 * stream_bytes, "{stdout}");

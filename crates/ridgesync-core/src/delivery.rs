@@ -64,6 +64,10 @@ pub enum Delivery {
     StoredUpstream(DotSet),
     /// Pieces of snapshots that were taken at one cut.
     Snapshots(SnapshotCut, Vec<(BoardId, Piece)>, StagingOptions),
+    /// A bundle that this archive has written at this Unix time has arrived.
+    ArchiveBundle(DeviceId, u64),
+    /// The complete snapshots of a bundle. They replace all active boards at once or none, and complete joins.
+    BundleSnapshots(SnapshotCut, Vec<(BoardId, Piece)>, StagingOptions),
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
@@ -71,6 +75,8 @@ pub enum Delivery {
     /// What is still arriving from a peer. It counts for 30 seconds at most. A host delivers [`Download::Idle`] when
     /// a session may have ended within a response.
     Download(DeviceId, Download),
+    /// These entries of another archive stay invisible until its next such delivery, or the end of its download.
+    Withheld(DeviceId, DotSet),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
     /// The boards that a device other than their creator has written on.

@@ -14,6 +14,17 @@ pub enum ReplicaError {
     /// The board's data has not arrived.
     #[error("board {0} is joining: its data has not arrived yet")]
     BoardJoining(BoardId),
+    /// The host refuses clients the boards of an access group.
+    #[error(
+        "this device has no grant of access group {access_group:?}{}",
+        board.map(|board| format!(", which board {board} belongs to")).unwrap_or_default()
+    )]
+    BoardForbidden {
+        /// `None` for a board that is not created yet.
+        board: Option<BoardId>,
+        /// The name of the group.
+        access_group: String,
+    },
     /// A recovery has restored this transaction of an archive, but not its causal past, so no commit can follow it.
     #[error(
         "this archive has lost the causal past of its transaction {0} with its store: it accepts writes again once meetings have returned the transactions that its status lists as missing, or those are written off"
@@ -63,6 +74,7 @@ impl ReplicaError {
         match self {
             Self::BoardNotReplicated(_) => "board_not_replicated",
             Self::BoardJoining(_) | Self::OwnPastMissing(_) => "board_joining",
+            Self::BoardForbidden { .. } => "board_forbidden",
             Self::BoardClosed(_) => "board_closed",
             Self::ConflictNotFound(_) => "not_found",
             Self::Operation(error) => error.code(),

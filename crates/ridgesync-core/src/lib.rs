@@ -32,12 +32,15 @@ pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use duplicates::{Notice, RequestCopy, SignedNotice};
 pub use error::ReplicaError;
 pub use replica::{
-    MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Precondition, Replica, ReplicaConfig, RequestOutcome,
+    AssignmentChange, MAX_ASSIGNED_BOARD_COUNT, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Precondition,
+    Replica, ReplicaConfig, RequestOutcome,
 };
 pub use session::{
-    Context, DeviceNames, EntryCodec, FrameDecoder, FrameEncoder, Hub, OutputQueue, OutputQueues,
-    PROTOCOL_VERSION, PendingWork, Progress, ProtocolPath, Session, SessionConfig, SessionError, WireCodec,
-    Work,
+    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, BundleContents,
+    BundleError, BundleImport, BundleOutcome, Context, DeviceNames, Downloader, EntryCodec, FrameDecoder,
+    FrameEncoder, Hub, MAX_BUNDLE_LENGTH, OfferScope, OutputQueue, OutputQueues, PROTOCOL_VERSION,
+    PendingWork, Progress, ProtocolPath, RedialSchedule, ReplayBuffer, Session, SessionConfig, SessionError,
+    UnansweredProbe, WireCodec, Work,
 };
 pub use state::{
     ArchiveTime, Change, Cursor, DiskSpace, MAX_BOARD_NAME_LENGTH, Membership, RecoveryRecord, RecoveryState,
@@ -54,5 +57,6 @@ pub use types::varint::DecodeError;
 pub use types::{entry, varint};
 pub use view::{
     AlertCursor, AlertInfo, BlockedTransaction, BoardInfo, BoardStatus, DeviceContact, Holders,
-    MissingTransactions, PeerMeeting, ReplicaStatus, TransactionState, View,
+    MissingTransactions, PeerMeeting, Presentation, ReplicaStatus, Restriction, Statements, StoredBoard,
+    TransactionState, View,
 };

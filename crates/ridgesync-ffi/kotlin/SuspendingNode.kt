@@ -63,12 +63,32 @@ class SuspendingNode(
 
     suspend fun getListenAddress() = call { getListenAddress() }
 
+    suspend fun generateItemId() = call { generateItemId() }
+
     suspend fun getStatus() = call { getStatus() }
 
     suspend fun createBoard(
         name: String,
         requestId: String? = null,
-    ) = call { createBoard(name, requestId) }
+        accessGroup: String? = null,
+    ) = call { createBoard(name, requestId, accessGroup) }
+
+    suspend fun changeAssignment(
+        board: BoardId,
+        add: List<BoardId> = listOf(),
+        remove: List<BoardId> = listOf(),
+        requestId: String? = null,
+    ) = call { changeAssignment(board, add, remove, requestId) }
+
+    suspend fun followAssignments(
+        follow: List<BoardId> = listOf(),
+        unfollow: List<BoardId> = listOf(),
+        leave: Boolean = false,
+    ) = call { followAssignments(follow, unfollow, leave) }
+
+    suspend fun listAssignments(board: BoardId? = null) = call { listAssignments(board) }
+
+    suspend fun listAccessGroups() = call { listAccessGroups() }
 
     suspend fun updateBoard(
         board: BoardId,
@@ -144,6 +164,34 @@ class SuspendingNode(
 
     suspend fun acknowledgeAlert(id: AlertId) = call { acknowledgeAlert(id) }
 
+    suspend fun addAttachment(path: String) = call { addAttachment(path) }
+
+    suspend fun saveAttachment(
+        hash: BlobHash,
+        path: String,
+    ) = call { saveAttachment(hash, path) }
+
+    suspend fun getAttachmentStatus(hash: BlobHash) = call { getAttachmentStatus(hash) }
+
+    suspend fun removeAttachment(
+        hash: BlobHash,
+        force: Boolean = false,
+    ) = call { removeAttachment(hash, force) }
+
+    suspend fun exportBundle(
+        path: String,
+        boards: List<BoardId> = emptyList(),
+        allBoards: Boolean = false,
+        passphrase: String? = null,
+        attachments: List<String> = emptyList(),
+        skipAttachments: Boolean = false,
+    ) = call { exportBundle(path, boards, allBoards, passphrase, attachments, skipAttachments) }
+
+    suspend fun importBundle(
+        path: String,
+        passphrase: String? = null,
+    ) = call { importBundle(path, passphrase) }
+
     /** Cancellation ends this meeting alone. What has arrived stays saved. */
     suspend fun sync(
         address: String,
@@ -157,6 +205,10 @@ class SuspendingNode(
     suspend fun listSyncs() = call { listSyncs() }
 
     suspend fun listLinkDays(dayCount: ULong = 7uL) = call { listLinkDays(dayCount) }
+
+    suspend fun listDeviceBoards(device: UInt) = call { listDeviceBoards(device) }
+
+    suspend fun createBackup(outputDirectory: String) = call { createBackup(outputDirectory) }
 
     suspend fun addPeer(
         address: String,

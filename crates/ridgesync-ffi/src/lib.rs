@@ -2,11 +2,16 @@
 //!
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 
+mod access_groups;
 mod alerts;
+mod assignments;
+mod attachments;
+mod bundles;
 mod cancellation;
 mod live_query;
 mod logging;
 mod node;
+mod operations;
 mod peers;
 mod query;
 mod records;
@@ -14,11 +19,14 @@ mod types;
 
 use std::path::Path;
 
+pub use access_groups::AccessGroup;
 pub use alerts::AlertSubscription;
+pub use attachments::Blob;
 pub use cancellation::Cancellation;
 pub use live_query::*;
 pub use logging::{LogLevel, LogRecord, Logger, set_logger};
 pub use node::{Node, Subscription};
+pub use operations::{approve_enrollment, complete_enrollment, export_certificate, request_enrollment};
 pub use query::*;
 pub use records::*;
 pub use types::*;

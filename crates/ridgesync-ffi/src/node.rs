@@ -38,6 +38,7 @@ impl Node {
         config.is_discovery_enabled = options.is_discovery_enabled;
         config.min_coalesced_count = config.min_coalesced_count.filter(|_| options.is_coalescing_enabled);
         config.relay_budget_bytes = options.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
+        config.attachment_budget_bytes = options.attachment_budget_bytes;
         config.is_courier = options.is_courier;
         config.uplink_quota_bytes = options.uplink_quota_bytes;
         let runtime = ridgesync::build_runtime().map_err(|error| RidgesyncError::new("internal", error))?;
@@ -58,10 +59,16 @@ impl Node {
         self.node.listen_address().to_string()
     }
 
-    /// Creates a board, which is active at once. A repeated `request_id` returns the first board.
-    #[uniffi::method(default(request_id = None))]
-    pub fn create_board(&self, name: String, request_id: Option<String>) -> Result<BoardId, RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.create_board_once(name, request_id))?)
+    /// Creates a board, which is active at once. A repeated `request_id` returns the first board. With `access_group`,
+    /// only the devices with its grant can read and write the board.
+    #[uniffi::method(default(request_id = None, access_group = None))]
+    pub fn create_board(
+        &self,
+        name: String,
+        request_id: Option<String>,
+        access_group: Option<String>,
+    ) -> Result<BoardId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.create_board_in_group(name, access_group, request_id))?)
     }
 
     /// Commits a transaction that renames, closes or reopens an active board. A closed board refuses operations,
@@ -111,6 +118,11 @@ impl Node {
             if_match,
             request_id,
         ))?)
+    }
+
+    /// Returns an id for a new item. No other device generates it, and it syncs in far fewer bytes than a UUID.
+    pub fn generate_item_id(&self) -> String {
+        self.node.generate_item_id()
     }
 
     /// Returns what became of the write with `request_id`, for example after the app was killed. If it has not

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use ridgesync::history::HistoryCursor;
 use ridgesync::{CursorExpired, NodeStatus, SyncReport, WaitingCounts};
-use ridgesync_core::items::{Conflict, Operation, PendingTask, Value};
+use ridgesync_core::items::{BlobHash, BlobReference, Conflict, Operation, PendingTask, Value};
 use ridgesync_core::{
     AlertId, BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError,
     RequestOutcome, Stamp, TransactionState,
@@ -74,7 +74,7 @@ macro_rules! pass_as_hash_map {
 pub(crate) type TransactionId = Dot;
 pub(crate) type Count = usize;
 
-pass_as_text!(AlertId, BoardId, TransactionId, Cursor, HistoryCursor);
+pass_as_text!(AlertId, BlobHash, BoardId, TransactionId, Cursor, HistoryCursor);
 pass_as_hash_map!(Fields: Value, FieldChanges: Option<Value>, Counters: i64);
 uniffi::custom_type!(DeviceId, u32, { remote, lower: |device| device.0, try_lift: |index| Ok(DeviceId(index)) });
 uniffi::custom_type!(Count, u64, { remote, lower: |count| count as u64, try_lift: |count| Ok(count.try_into()?) });
@@ -88,6 +88,7 @@ pub enum Value {
     UInt(u64),
     Float(f64),
     Text(String),
+    Blob(BlobReference),
 }
 
 /// One step of a transaction. In `Set`, a null value removes the field.
@@ -143,6 +144,10 @@ pub struct BoardInfo {
     pub state: BoardStatus,
     pub closed: bool,
     pub current_as_of_s: Option<u64>,
+    #[uniffi(default = None)]
+    pub access_group: Option<String>,
+    #[uniffi(default = false)]
+    pub is_forbidden: bool,
 }
 
 /// Where a transaction is stored: on this disk only, also on a peer, or also on an archive.
@@ -199,6 +204,9 @@ pub struct NodeOptions {
     /// The most bytes to store for other devices.
     #[uniffi(default = None)]
     pub relay_budget_bytes: Option<u64>,
+    /// The most bytes of attachments. The default is 2 GiB, and no limit on an archive.
+    #[uniffi(default = None)]
+    pub attachment_budget_bytes: Option<u64>,
     /// Whether to download the fleet's archived history also on uplinks.
     #[uniffi(default = false)]
     pub is_courier: bool,

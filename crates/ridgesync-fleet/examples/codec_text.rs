@@ -4,13 +4,15 @@
 //! cargo run --release --example codec_text -- FILE...
 //! ```
 //!
-//! Each line of a file is the note of one task. The receiver has the first three quarters, and a catch-up creates
-//! the rest. Every stream is decoded and compared.
+//! Each line of a file is the note of one task. The fleet has the first seven eighths, of which the receiver has the
+//! last eighth, and a catch-up creates the rest. Every stream is decoded and compared.
 
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
-use ridgesync_core::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+use ridgesync_core::codec::{
+    EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, encode_lexicon_part, train_lexicon,
+};
 use ridgesync_core::items::{BoardMap, Operation, apply_entry, build_slices};
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -20,8 +22,11 @@ fn main() -> Result<()> {
     for path in std::env::args().skip(1) {
         let text = std::fs::read_to_string(&path)?;
         let lines: Vec<&str> = text.lines().collect();
-        let (stored_lines, sent_lines) = lines.split_at(lines.len() / 4 * 3);
-        let mut boards = BoardMap::new();
+        let (fleet_lines, sent_lines) = lines.split_at(lines.len() / 8 * 7);
+        let stored_lines = &fleet_lines[lines.len() / 8 * 6..];
+        let (mut fleet_boards, mut boards) = (BoardMap::new(), BoardMap::new());
+        create_tasks(&mut fleet_boards, fleet_lines, 1)?;
+        let lexicon = train_lexicon(fleet_boards.values().cloned(), None, Default::default());
         create_tasks(&mut boards, stored_lines, 1)?;
         let receiver_boards = boards.clone();
         let sent = create_tasks(&mut boards, sent_lines, stored_lines.len() as u32 + 1)?;
@@ -32,16 +37,24 @@ fn main() -> Result<()> {
             zstd::bulk::compress(plain.as_bytes(), 19)?.len()
         );
 
-        let context = StreamContext { boards: boards.keys().copied().collect(), ..Default::default() };
-        for uses_dictionary in [false, true] {
+        let parts = lexicon.iter().flat_map(|lexicon| lexicon.parts());
+        println!("  the lexicon: {} B", parts.map(|part| encode_lexicon_part(part).len()).sum::<usize>());
+        for [uses_dictionary, uses_lexicon] in [[false, false], [false, true], [true, false], [true, true]] {
+            let lexicons = Vec::from_iter(lexicon.clone().filter(|_| uses_lexicon));
+            let context =
+                StreamContext { boards: boards.keys().copied().collect(), lexicons, ..Default::default() };
             let dictionary = SenderDictionary { boards: &boards, sent: &sent, unsent: &[] };
             let (count, frame) = EntryEncoder::new(&context, uses_dictionary.then_some(dictionary))
                 .encode_frame(&sent, usize::MAX);
-            ensure!(count == sent.len(), "the last quarter of {path} exceeds one frame");
+            ensure!(count == sent.len(), "the last eighth of {path} exceeds one frame");
             let start = Instant::now();
             let mut decoder = EntryDecoder::new(&context, uses_dictionary.then(|| receiver_boards.clone()));
             ensure!(decoder.decode_frame(&frame)? == sent, "the decoded entries of {path} differ");
-            println!("  dictionary {uses_dictionary}: {} B, decoded in {:.1?}", frame.len(), start.elapsed());
+            println!(
+                "  dictionary {uses_dictionary}, lexicon {uses_lexicon}: {} B, decoded in {:.1?}",
+                frame.len(),
+                start.elapsed()
+            );
         }
     }
     Ok(())

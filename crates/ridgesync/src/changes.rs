@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 
 use parking_lot::Mutex;
 use ridgesync_core::{BoardId, Change, Cursor, Dot, DotSet, View};
@@ -35,6 +36,8 @@ pub(crate) struct Publisher {
     /// [`View::get_alert_version`], for those that no other change concerns.
     alert_version: watch::Sender<u32>,
     history: Mutex<ChangeHistory>,
+    /// On an archive, a thread that frees the replaced views. One can hold the earlier slots of thousands of boards.
+    retired_views: Option<SyncSender<View>>,
 }
 
 struct ChangeHistory {
@@ -50,7 +53,13 @@ struct ChangeHistory {
 
 impl Publisher {
     pub(crate) fn new(published: PublishedState) -> Self {
+        let retired_views = published.view.is_archive().then(|| {
+            let (sender, receiver) = sync_channel(2);
+            let thread = std::thread::Builder::new().name("ridgesync-free".to_owned());
+            thread.spawn(|| receiver.into_iter().for_each(drop)).ok().map(|_| sender)
+        });
         Self {
+            retired_views: retired_views.flatten(),
             history: Mutex::new(ChangeHistory::new(&published.view, 0)),
             alert_version: watch::Sender::new(published.view.get_alert_version()),
             published: watch::Sender::new(published),
@@ -79,10 +88,14 @@ impl Publisher {
             *history = ChangeHistory::new(&published.view, history.get_end_index() + 1);
         }
         let alert_version = published.view.get_alert_version();
-        let _previous = self.published.send_replace(published);
+        let previous = self.published.send_replace(published);
         self.alert_version
             .send_if_modified(|version| std::mem::replace(version, alert_version) != alert_version);
         drop(history);
+        if let Some(retired_views) = &self.retired_views {
+            // If that thread is behind, this one frees the view.
+            let _ = retired_views.try_send(previous.view);
+        }
     }
 
     /// The transactions of the changes of `board` from the one that showed `transaction` on, unless that change is

@@ -32,6 +32,8 @@ pub struct NodeConfig {
     pub is_courier: bool,
     /// The most bytes of other boards' entries to carry for peers.
     pub relay_budget_bytes: u64,
+    /// The most bytes of attachments. `None` is [`DEFAULT_BUDGET_BYTES`](crate::attachments::DEFAULT_BUDGET_BYTES), and no limit on an archive.
+    pub attachment_budget_bytes: Option<u64>,
     /// The bytes per UTC day on all uplinks, in both directions, after which they download no relay data.
     pub uplink_quota_bytes: Option<u64>,
     /// How long archived entries of other boards are kept, in seconds.
@@ -60,6 +62,7 @@ impl NodeConfig {
             relay_on_accept: true,
             is_courier: false,
             relay_budget_bytes: replica_defaults.relay_budget_bytes,
+            attachment_budget_bytes: None,
             uplink_quota_bytes: None,
             retention_s: replica_defaults.retention_s,
             min_coalesced_count: replica_defaults.min_coalesced_count,

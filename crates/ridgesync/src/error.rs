@@ -19,6 +19,15 @@ pub enum Error {
     /// The disk is full, failed, or holds damaged data.
     #[error(transparent)]
     Store(#[from] StoreError),
+    /// An attachment cannot be added or removed.
+    #[error(transparent)]
+    Attachment(#[from] crate::attachments::AttachmentError),
+    /// A bundle cannot be exported.
+    #[error(transparent)]
+    Bundle(#[from] ridgesync_core::BundleError),
+    /// A bundle file is refused.
+    #[error(transparent)]
+    BundleFile(#[from] crate::bundle::BundleFileError),
     /// An argument is malformed or out of range.
     #[error("{0}")]
     InvalidArgument(String),
@@ -89,6 +98,9 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Replica(error) => error.code(),
+            Self::Attachment(error) => error.code(),
+            Self::Bundle(error) => error.code(),
+            Self::BundleFile(error) => error.code(),
             Self::Store(StoreError::Full) => "storage_full",
             Self::Store(StoreError::OutcomeUnknown(_)) => "outcome_unknown",
             Self::Store(_) => "storage_failed",

@@ -6,6 +6,8 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
+use crate::{Error, Result};
+
 const TEMPORARY_EXTENSION: &str = "new";
 
 /// Creates `path` and its missing parents with mode 0700.
@@ -14,6 +16,19 @@ pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     builder.mode(0o700);
     builder.recursive(true).create(path)
+}
+
+/// Succeeds if `path` is missing or empty. `noun` names it in the error.
+pub(crate) fn check_empty_directory(noun: &str, path: &Path) -> Result<()> {
+    let mut entries = match fs::read_dir(path) {
+        Err(cause) if cause.kind() == io::ErrorKind::NotFound => return Ok(()),
+        entries => entries.map_err(Error::for_path("list", path))?,
+    };
+    // The root of a newly formatted ext4 volume holds `lost+found`.
+    if entries.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found")) {
+        return Err(Error::InvalidArgument(format!("{noun} {} is not empty", path.display())));
+    }
+    Ok(())
 }
 
 /// Opens `path` for reading and writing, and creates it with mode 0600 if it is missing.
@@ -48,6 +63,11 @@ pub(crate) fn remove_temporary_file(path: &Path) {
     let _ = fs::remove_file(path.with_added_extension(TEMPORARY_EXTENSION));
 }
 
+/// Whether `path` is what a [`replace_file`] writes before it renames that.
+pub(crate) fn is_temporary_file(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION)
+}
+
 /// False only if `path` is known to be missing, or to name another file than the open `file`.
 pub(crate) fn is_file_at(file: &File, path: &Path) -> bool {
     match (file.metadata(), fs::metadata(path)) {
@@ -80,8 +100,26 @@ pub(crate) fn move_content(mut source: &File, mut target: &File) -> io::Result<(
 
 /// Makes the creation or renaming of `path` durable.
 pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
-    match path.parent() {
-        Some(parent) if cfg!(unix) => File::open(Path::new(".").join(parent))?.sync_all(),
-        _ => Ok(()),
-    }
+    path.parent().map_or(Ok(()), sync_directory)
+}
+
+/// Makes the names in the directory `path` durable.
+pub(crate) fn sync_directory(path: &Path) -> io::Result<()> {
+    if cfg!(unix) { File::open(Path::new(".").join(path))?.sync_all() } else { Ok(()) }
+}
+
+/// The available and the total bytes of the file system at `path`, if it reports them.
+#[cfg(unix)]
+pub(crate) fn measure_file_system(path: &Path) -> Option<(u64, u64)> {
+    let statistics = rustix::fs::statvfs(path).ok().filter(|statistics| statistics.f_blocks > 0)?;
+    Some(
+        [statistics.f_bavail, statistics.f_blocks]
+            .map(|count| count.saturating_mul(statistics.f_frsize))
+            .into(),
+    )
+}
+
+#[cfg(not(unix))]
+pub(crate) fn measure_file_system(_path: &Path) -> Option<(u64, u64)> {
+    None
 }

@@ -14,6 +14,16 @@ pub enum Value {
     Bool(bool),
     Number(f64),
     Text(String),
+    Blob(BlobReference),
+}
+
+/// The field value that refers to an attachment.
+#[derive(ToSchema)]
+pub struct BlobReference {
+    /// The SHA-256 of its bytes, as 64 hexadecimal digits.
+    blob: String,
+    /// Its length in bytes.
+    size: u64,
 }
 
 /// One step of a transaction.
@@ -109,6 +119,10 @@ pub struct BoardInfo {
     closed: bool,
     /// For an active board, the Unix time up to which it has everything that an archive had.
     current_as_of_s: Option<u64>,
+    /// The group of a restricted board.
+    access_group: Option<String>,
+    /// Present if this device lacks the grant of `access_group`. The board is then absent, and has no name.
+    is_forbidden: Option<bool>,
 }
 
 #[derive(ToSchema)]
@@ -137,6 +151,8 @@ pub struct ReplicaStatus {
     held_back_count: u64,
     /// The same for each active board that has any.
     held_back_counts: BTreeMap<String, u64>,
+    /// The part of `held_back_count` that is known to be archived. Only that part has a limit.
+    archived_held_back_count: u64,
     /// Transactions on active boards in a step whose download has not finished.
     partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.

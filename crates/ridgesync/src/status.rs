@@ -54,6 +54,9 @@ pub struct NodeStatus {
     /// The names of the devices that this one has met, and of the possible authors of lost moves, by index.
     #[schema(value_type = BTreeMap<String, String>)]
     pub device_names: BTreeMap<DeviceId, String>,
+    /// The attachments.
+    #[serde(default)]
+    pub attachments: crate::attachments::AttachmentUsage,
     /// What uses the disk.
     pub disk: DiskUsage,
     /// Counts since the node started.
@@ -164,6 +167,9 @@ pub struct Totals {
     pub flush_count: u64,
     /// Sessions that passed the handshake.
     pub session_count: u64,
+    /// Times that a session moved from a silent connection to a new one.
+    #[serde(default)]
+    pub redial_count: u64,
     /// Incoming connections that failed the handshake or exceeded a limit.
     pub rejected_connection_count: u64,
     /// TCP payload bytes of sessions, TLS included.

@@ -40,7 +40,7 @@ pub fn compose_text(text: &str) -> Cow<'_, str> {
 }
 
 /// A query that matches if each of its words, in any order, is part of one of the searched texts.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Search {
     words: Vec<String>,
     /// The keys of the current texts. It is a field so that a scan of many items allocates once.

@@ -131,5 +131,6 @@ pub fn convert_value(value: Value) -> Any {
         Value::UInt(number) => (number as f64).into(),
         Value::Float(number) => number.into(),
         Value::Text(text) => text.into(),
+        Value::Blob(reference) => reference.to_string().into(),
     }
 }

@@ -36,6 +36,9 @@ enum BoardCommand {
         /// The board's name
         #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
         name: String,
+        /// Restrict the board, for good, to the devices with a grant of this group
+        #[arg(long, value_name = "GROUP")]
+        access_group: Option<String>,
         /// Create the board even if another has this name
         #[arg(long)]
         allow_duplicate: bool,
@@ -136,7 +139,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             let is_listed = |id: &BoardId| !joined || directory.get_state(*id) != BoardStatus::Absent;
             print_boards(&directory, ids.into_iter().filter(is_listed).collect(), output)
         }
-        BoardCommand::Create { name, allow_duplicate, request_id } => {
+        BoardCommand::Create { name, access_group, allow_duplicate, request_id } => {
             let is_retry =
                 request_id.as_deref().map(|id| client.find_request(id)).transpose()?.flatten().is_some();
             ensure!(
@@ -144,7 +147,9 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
                 "a board named {name:?} exists. Join it with `ridgesync board join`, choose another name, or pass \
                  --allow-duplicate"
             );
-            let id = client.create_board_once(&name, request_id.as_deref())?.to_string();
+            let id = client
+                .create_board_in_group(&name, access_group.as_deref(), request_id.as_deref())?
+                .to_string();
             output.print(&json!({ "id": id }), || format!("Created board {name:?} with id {id}."))
         }
         BoardCommand::Show(boards) => {
@@ -220,8 +225,10 @@ fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) ->
     let boards: Vec<_> = ids.into_iter().map(|id| directory.get_summary(id)).collect();
     output.print(&BTreeMap::from([("boards", &boards)]), || {
         let rows = boards.iter().map(|board| {
-            let name = board.name.clone().unwrap_or_else(|| "(name not received yet)".to_owned());
-            let state = format_state(board.state).to_owned() + if board.closed { ", closed" } else { "" };
+            let missing_name = if board.is_forbidden { "(no grant)" } else { "(name not received yet)" };
+            let name = board.name.clone().unwrap_or_else(|| missing_name.to_owned());
+            let mut state = format_state(board.state).to_owned() + if board.closed { ", closed" } else { "" };
+            state.extend(board.access_group.iter().map(|group| format!(", restricted to {group}")));
             [board.id.to_string(), state, name]
         });
         let empty_text = "No boards. `ridgesync sync` brings other devices' boards, and `ridgesync board create` makes one.";

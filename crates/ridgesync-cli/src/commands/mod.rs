@@ -1,11 +1,17 @@
 //! One module per command or group of commands.
 
+pub mod access;
 pub mod alert;
+pub mod assignment;
+pub mod attachment;
+pub mod backup;
 pub mod board;
+pub mod bundle;
 pub mod compact;
 pub mod conflicts;
 pub mod contacts;
 pub mod enrollment;
+pub mod enrollment_request;
 pub mod find;
 pub mod history;
 pub mod item;

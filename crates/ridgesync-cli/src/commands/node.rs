@@ -55,9 +55,12 @@ pub struct NodeArguments {
     /// Download each transaction of a large catch-up, so that the change stream lists every id; costs bytes
     #[arg(long, env = "RIDGESYNC_NO_COALESCING", value_parser = FalseyValueParser::new())]
     no_coalescing: bool,
-    /// What this device keeps for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
+    /// What this device keeps for other devices' boards, in bytes or as in 64MiB [default: 2GiB]
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
     relay_budget: Option<bytesize::ByteSize>,
+    /// The most bytes of attachments [default: 2GiB, and no limit on an archive]
+    #[arg(long, value_name = "BYTES", env = "RIDGESYNC_ATTACHMENT_BUDGET")]
+    attachment_budget: Option<bytesize::ByteSize>,
     /// After this many bytes a day on uplinks, download only what this device's own boards need; as in 20MB
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_UPLINK_QUOTA")]
     uplink_quota: Option<bytesize::ByteSize>,
@@ -105,6 +108,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     config.min_coalesced_count = config.min_coalesced_count.filter(|_| !arguments.no_coalescing);
     config.relay_budget_bytes =
         arguments.relay_budget.map_or(config.relay_budget_bytes, |size| size.as_u64());
+    config.attachment_budget_bytes = arguments.attachment_budget.map(|size| size.as_u64());
     config.uplink_quota_bytes = arguments.uplink_quota.map(|size| size.as_u64());
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
     config.clock_offset_s = arguments.clock_offset_s;
@@ -140,7 +144,12 @@ async fn serve_api(node: &Node, address: SocketAddr, stop_signal: impl Future<Ou
     if let Err(error) = print_line(&ready_line) {
         tracing::warn!("the ready line {ready_line} was not printed: {error:#}");
     }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    let trim_heap = crate::glibc_malloc::trim_heap_after_activity(node);
+    #[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+    let trim_heap = std::future::pending::<()>();
     tokio::select! {
+        () = trim_heap => {}
         () = stop_signal => tracing::info!("stopping on a signal"),
         () = node.wait_for_shutdown() => {}
         () = crate::allocator::select_allocator_by_role(node) => {}

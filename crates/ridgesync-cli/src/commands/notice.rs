@@ -1,10 +1,11 @@
 //! `ridgesync revoke` and `ridgesync write-off`: notices that the fleet's key signs and a node spreads.
 
 use std::io::{self, IsTerminal, Write};
+use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
 use ridgesync::DeviceRecord;
-use ridgesync::core::{Dot, DotRange, Notice};
+use ridgesync::core::{DeviceId, Dot, DotRange, Notice};
 use ridgesync::http::client::{Client, ClientError};
 use serde_json::json;
 
@@ -24,6 +25,9 @@ struct NoticeOptions {
 pub struct RevokeArguments {
     /// The device's name or number, from `ridgesync devices`
     device: String,
+    /// DEVICE is the name of a delegate: revoke every tablet that it has enrolled or can enroll
+    #[arg(long = "delegate")]
+    is_delegate: bool,
     #[command(flatten)]
     options: NoticeOptions,
 }
@@ -39,15 +43,34 @@ pub struct WriteOffArguments {
 }
 
 pub fn revoke_device(arguments: RevokeArguments, client: &Client, output: Output) -> Result<()> {
-    let devices = ridgesync::list_devices(&arguments.options.fleet.path)?;
-    let DeviceRecord { device, name, .. } = resolve_device(&devices, &arguments.device)?;
-    let subject = format!("device {} ({name:?})", device.0);
+    let (fleet_directory, reference) = (&arguments.options.fleet.path, &arguments.device);
+    let (notice, subject, report) = if arguments.is_delegate {
+        let delegates = ridgesync::list_delegates(fleet_directory)?;
+        let delegate = delegates.iter().find(|delegate| delegate.name == *reference);
+        let ridgesync::DelegateRecord { first, last, .. } = *delegate.with_context(|| {
+            format!("no delegate has the name {reference:?}. `ridgesync devices` lists them")
+        })?;
+        let subject = format!("delegate {reference:?} with devices {} to {}", first.0, last.0);
+        (
+            Notice::RangeRevocation { first, last },
+            subject,
+            json!({ "name": reference, "first": first, "last": last }),
+        )
+    } else {
+        let (device, name) = DeviceResolver::load(fleet_directory)?.resolve_device(reference)?;
+        let subject = format!("device {} ({name:?})", device.0);
+        (Notice::Revocation { device }, subject, json!({ "device": device, "name": name }))
+    };
+    let own_device = client.get_status()?.info.device;
     ensure!(
-        client.get_status()?.info.device != *device,
-        "{subject} is the node that would spread the revocation. Select another with --data-dir"
+        notice.get_revoked_devices().is_none_or(|devices| !devices.contains(&own_device)),
+        "revoking {subject} would exclude the node that spreads the revocation. Select another with --data-dir"
     );
-    arguments.options.submit(Notice::Revocation { device: *device }, &format!("Revoke {subject}"), client)?;
-    output.print(&json!({ "device": device, "name": name }), || {
+    arguments.options.submit(notice, &format!("Revoke {subject}"), client)?;
+    super::access::withdraw_revoked_devices(fleet_directory, client).context(
+        "the revocation is submitted, but its access groups may keep their keys, so repeat the command",
+    )?;
+    output.print(&report, || {
         format!("Revoked {subject}. Other devices refuse it once a sync has brought them this notice.")
     })
 }
@@ -91,19 +114,46 @@ impl NoticeOptions {
     }
 }
 
-/// A revocation is permanent, so a reference that fits several devices is an error.
-fn resolve_device<'a>(devices: &'a [DeviceRecord], reference: &str) -> Result<&'a DeviceRecord> {
-    let is_match = |record: &&DeviceRecord| match reference.strip_prefix("device:") {
-        Some(number) => number.parse() == Ok(record.device.0),
-        None => record.name == reference || reference.parse() == Ok(record.device.0),
-    };
-    match devices.iter().filter(is_match).collect::<Vec<_>>().as_slice() {
-        [] => bail!("no device has the name or number {reference:?}. `ridgesync devices` lists them"),
-        &[record] => Ok(record),
-        records => {
-            let references: Vec<_> =
-                records.iter().map(|record| format!("device:{}", record.device.0)).collect();
-            bail!("{reference:?} fits several devices. Give one of {}", references.join(", "))
+/// Finds the devices of a fleet directory by name or number.
+pub struct DeviceResolver {
+    devices: Vec<DeviceRecord>,
+    delegates: Vec<ridgesync::DelegateRecord>,
+}
+
+impl DeviceResolver {
+    pub fn load(fleet_directory: &Path) -> Result<Self> {
+        Ok(Self {
+            devices: ridgesync::list_devices(fleet_directory)?,
+            delegates: ridgesync::list_delegates(fleet_directory)?,
+        })
+    }
+
+    /// Returns the index and the name of a device in the register, or of a number that a delegate has. A revocation is
+    /// permanent, so a reference that fits several devices is an error.
+    pub fn resolve_device(&self, reference: &str) -> Result<(DeviceId, String)> {
+        let name = Some(reference).filter(|reference| !reference.starts_with("device:"));
+        let number = reference.strip_prefix("device:").unwrap_or(reference).parse().ok().map(DeviceId);
+        let mut matches = Vec::new();
+        for DeviceRecord { device, name: listed_name, .. } in &self.devices {
+            if name == Some(listed_name) || number == Some(*device) {
+                matches.push((*device, listed_name.clone()));
+            }
+        }
+        if let Some(number) = number.filter(|number| matches.iter().all(|(device, _)| device != number)) {
+            let delegate = self.delegates.iter().find(|delegate| delegate.contains(number));
+            matches.extend(delegate.map(|delegate| (number, delegate.name_unregistered_device())));
+        }
+        match matches.as_slice() {
+            [] => bail!(
+                "no device has the name or number {reference:?}. `ridgesync devices` lists them. Give a delegate's tablet by \
+             its number, which `ridgesync contacts --json` shows"
+            ),
+            [found] => Ok(found.clone()),
+            records => {
+                let references: Vec<_> =
+                    records.iter().map(|(device, _)| format!("device:{}", device.0)).collect();
+                bail!("{reference:?} fits several devices. Give one of {}", references.join(", "))
+            }
         }
     }
 }

@@ -46,6 +46,7 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
             ("Device", vec![format!("{} ({role}, device {}), {listener}", info.name, info.device.0)]),
             ("Revoked", Vec::from_iter(status.is_revoked.then(|| REVOCATION_WARNING.to_owned()))),
             ("Your edits", describe_edits(&status)),
+            ("Attachments", describe_attachments(&status)),
             ("Boards", describe_boards(&status)),
             ("Joins", describe_joins(&status, directory.as_ref())),
             ("Held back", describe_held_back(&status)),
@@ -90,6 +91,20 @@ fn describe_edits(status: &NodeStatus) -> Vec<String> {
         lines.push(format!("This device also holds {count} of others that no archive is known to have."));
     }
     lines
+}
+
+fn describe_attachments(status: &NodeStatus) -> Vec<String> {
+    let usage = &status.attachments;
+    let counts = [
+        (usage.unarchived_count, "of this device, not known to be archived"),
+        (usage.undelivered_count, "of others, not known to be archived"),
+        (usage.requested_count, "requested"),
+    ];
+    counts
+        .into_iter()
+        .filter(|(count, _)| *count > 0)
+        .map(|(count, text)| format!("{count} {text}."))
+        .collect()
 }
 
 fn describe_boards(status: &NodeStatus) -> Vec<String> {

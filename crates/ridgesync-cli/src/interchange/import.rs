@@ -48,6 +48,9 @@ pub struct ImportArguments {
     /// The board of the rows that name none
     #[arg(long, value_name = "NAME")]
     board: Option<String>,
+    /// Restrict the boards that it creates to this access group, and refuse existing boards outside that
+    #[arg(long, value_name = "GROUP")]
+    access_group: Option<String>,
     /// Create a task even if another board has a task with its id, and an item whose id exists in another letter case
     #[arg(long)]
     allow_repeated_ids: bool,
@@ -77,6 +80,8 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     let missing_count = client.get_status()?.replica.missing_count;
     let directory = Directory::load(client)?;
     let targets = match_boards(&mut file.boards, &directory, client).with_context(describe_failure)?;
+    let access_group = arguments.access_group.as_deref();
+    check_access_group(access_group, &targets, &directory, client).with_context(describe_failure)?;
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
     let left_item_count =
         skip_left_boards(&mut file.boards, &targets, &directory, client).with_context(describe_failure)?;
@@ -124,8 +129,10 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     };
     summary.warnings.iter().for_each(|warning| print_warning(warning));
     if !arguments.dry_run {
-        pool.install(|| write_boards(&file.boards, &targets, summary.created_item_count, &directory, client))
-            .context("the import stopped before its end. Run it again to add the rest")?;
+        pool.install(|| {
+            write_boards(&file.boards, &targets, summary.created_item_count, access_group, &directory, client)
+        })
+        .context("the import stopped before its end. Run it again to add the rest")?;
     }
     output.print(&summary, || format_summary(&summary))
 }
@@ -237,10 +244,33 @@ fn warn_about_other_names(file: &mut ImportFile, directory: &Directory) {
     }
 }
 
+/// Fails unless this device has the grant of `access_group`, and each of `targets` belongs to that.
+fn check_access_group(
+    access_group: Option<&str>,
+    targets: &[Option<BoardId>],
+    directory: &Directory,
+    client: &Client,
+) -> Result<()> {
+    let Some(name) = access_group else { return Ok(()) };
+    ensure!(
+        client.list_access_groups()?.iter().any(|group| group.name == name && group.is_granted),
+        "this device has no grant of access group {name:?}"
+    );
+    for board in targets.iter().flatten().map(|&id| directory.get_summary(id)) {
+        let board_name = directory.get_name(board.id);
+        ensure!(
+            board.access_group.as_deref() == access_group,
+            "board {board_name:?} exists outside access group {name:?}"
+        );
+    }
+    Ok(())
+}
+
 fn write_boards(
     boards: &[FileBoard],
     targets: &[Option<BoardId>],
     item_count: usize,
+    access_group: Option<&str>,
     directory: &Directory,
     client: &Client,
 ) -> Result<()> {
@@ -252,8 +282,10 @@ fn write_boards(
     boards_by_name.into_par_iter().try_for_each(|(_, boards)| {
         let mut request_counts = HashMap::new();
         for (board, target) in boards {
-            let id =
-                target.map_or_else(|| create_board(board, &mut request_counts, directory, client), Ok)?;
+            let id = target.map_or_else(
+                || create_board(board, access_group, &mut request_counts, directory, client),
+                Ok,
+            )?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
                 let creates = Vec::from_iter(items.iter().map(|item| item.to_operation(id)));
                 client.commit_import(&creates, items.iter().any(|item| item.is_oversized))?;
@@ -274,6 +306,7 @@ fn write_boards(
 /// Creates a board that `directory` lacks. `request_counts` has the number of used request ids for each prefix.
 fn create_board(
     board: &FileBoard,
+    access_group: Option<&str>,
     request_counts: &mut HashMap<String, usize>,
     directory: &Directory,
     client: &Client,
@@ -282,7 +315,11 @@ fn create_board(
     let request_count = request_counts.entry(prefix.clone()).or_default();
     loop {
         *request_count += 1;
-        let id = client.create_board_once(&board.get_name(), Some(&format!("{prefix}-{request_count}")))?;
+        let id = client.create_board_in_group(
+            &board.get_name(),
+            access_group,
+            Some(&format!("{prefix}-{request_count}")),
+        )?;
         if directory.get_board(id).is_none() {
             return Ok(id);
         }

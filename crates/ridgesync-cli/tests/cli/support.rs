@@ -40,6 +40,15 @@ impl Fleet {
         expect_success(
             self.create_command(&["enroll", "--data-dir", name, "--name", name]).args(enroll_options),
         );
+        self.start_enrolled(name)
+    }
+
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(name)
+    }
+
+    /// Starts the node of the data directory `name`.
+    pub fn start_enrolled(&self, name: &str) -> Device {
         let root = self.directory.path().to_owned();
         let data_directory = root.join(name);
         Device {

@@ -88,6 +88,14 @@ impl AlertBatch {
         self.names.keys().copied()
     }
 
+    /// Whether any record names `archive` as storing it.
+    pub fn names_archive(&self, archive: DeviceId) -> bool {
+        self.threads.iter().any(|ThreadPart { alert, acks, .. }| {
+            let mut marks = alert.iter().map(|(_, mark)| mark).chain(acks.iter().map(|(_, mark)| mark));
+            marks.any(|mark| *mark == Some(archive))
+        })
+    }
+
     /// The same records, as stored by `archive`.
     pub fn mark_archived(mut self, archive: DeviceId) -> Self {
         for ThreadPart { alert, acks, .. } in &mut self.threads {

@@ -6,7 +6,7 @@ use super::{AlertId, AlertLog, Thread};
 use crate::{DeviceId, Scope};
 
 /// A thread is removed at this age.
-pub(super) const LIFETIME_S: u32 = 30 * 86_400;
+pub(crate) const LIFETIME_S: u32 = 30 * 86_400;
 
 /// The most threads, and the most records in all of them.
 #[derive(Clone, Copy, Debug)]

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::batch::ThreadPart;
 use super::eviction::LIFETIME_S;
 use super::{AlertBatch, AlertId, Content, MAX_BURST_COUNT, RecordKey, SEND_INTERVAL_S};
-use crate::{DeviceId, Scope};
+use crate::{BoardId, BoardSet, DeviceId, Scope};
 
 /// A position from before this many runs counts as unknown.
 const MAX_RUN_COUNT: usize = 256;
@@ -56,6 +56,9 @@ pub(crate) struct AlertLog {
     names: OrdMap<DeviceId, Arc<str>>,
     /// The threads that must not return, each with the time of its removal.
     tombstones: OrdMap<AlertId, u64>,
+    /// The number of removals of a thread that may return, and for each of their boards the number of the latest.
+    eviction_count: u32,
+    evicted_boards: OrdMap<BoardId, u32>,
     /// The last position of each run that has written, oldest first.
     runs: Vector<LogPosition>,
     /// The seconds for which the device has been running with alerts. It misses some, and never counts too many.
@@ -176,6 +179,16 @@ impl AlertLog {
         positions.map(|(_, position)| &*self.threads[position])
     }
 
+    pub fn count_evictions(&self) -> u32 {
+        self.eviction_count
+    }
+
+    /// The boards of the threads that were evicted after the first `eviction_count`, and may return.
+    pub fn collect_evicted_boards(&self, eviction_count: u32) -> BoardSet {
+        let boards = self.evicted_boards.iter().filter(|(_, number)| **number > eviction_count);
+        boards.map(|(board, _)| *board).collect()
+    }
+
     /// A lower bound on the time since the alert was sent.
     pub fn get_age_s(&self, thread: &Thread) -> u32 {
         (self.clock_s as i64 - thread.origin_s).clamp(0, u32::MAX.into()) as u32
@@ -236,7 +249,18 @@ impl AlertLog {
                 self.burst_restored_s = self.burst_restored_s.max(clock_s) + SEND_INTERVAL_S;
                 self.merge_batch(batch, run);
             }
-            AlertChange::Removed(ids) => self.remove_threads(ids),
+            AlertChange::Removed(ids) => {
+                let evicted_ids = ids.iter().filter(|(_, has_tombstone)| !has_tombstone);
+                evicted_ids.for_each(|(id, _)| self.record_eviction(*id));
+                self.remove_threads(ids);
+            }
+        }
+    }
+
+    fn record_eviction(&mut self, id: AlertId) {
+        if let Some(content) = self.get_thread(id).and_then(|thread| thread.content.clone()) {
+            self.eviction_count += 1;
+            self.evicted_boards.extend(content.boards.iter().map(|board| (board, self.eviction_count)));
         }
     }
 

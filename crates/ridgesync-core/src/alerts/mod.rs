@@ -16,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{AlertBatch, BatchBuilder, RecordKey};
-pub(crate) use self::eviction::Capacity;
+pub(crate) use self::eviction::{Capacity, LIFETIME_S};
 pub use self::id::AlertId;
 pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Record, Thread};
 pub use self::recovery::MirroredAlerts;

@@ -11,7 +11,9 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 
 pub(crate) use self::ancestry::Ancestry;
-pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
+pub(crate) use self::heads::{
+    DependencyGraph, Edge, EdgeList, WriterIndices, push_edges, reduce_heads, select_edges,
+};
 pub(crate) use self::precedence::select_outside_past;
 pub(crate) use self::prefix::select_prefix_by_stamp;
 use crate::store::{StoreError, StoreReader};

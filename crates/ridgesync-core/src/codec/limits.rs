@@ -18,11 +18,13 @@ pub const ELEMENT_OVERHEAD: usize = 64;
 /// The most estimated memory for each group of models. Between two entries or slots, both sides replace a group
 /// that exceeds it.
 pub const MAX_MODEL_MEMORY: usize = 8 << 20;
-/// The same for a stream that ends: a catch-up with a dictionary, or snapshots.
+/// The same for a stream that ends: a catch-up with a dictionary, or a stream with references.
 pub const MAX_LARGE_MODEL_MEMORY: usize = 32 << 20;
+/// The same for all models of a transfer together. The longest transfer of a busy fleet takes about 45 MiB.
+pub const MAX_TRANSFER_MEMORY: usize = 64 << 20;
 
 /// No entry within the other limits takes the tables of values and names beyond this.
-pub const MAX_PEAK_MEMORY: usize = 192 << 20;
+pub const MAX_PEAK_MEMORY: usize = 224 << 20;
 
 /// The error of [`check_length`].
 pub const TOO_LONG: DecodeError = DecodeError::Malformed("a string or an entry exceeds MAX_MODELLED_LENGTH");

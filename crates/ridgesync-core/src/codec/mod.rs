@@ -3,7 +3,7 @@
 //! Every encoding is lossless and deterministic. Every decoder takes untrusted bytes: it does not panic, its
 //! output is bounded, and it is unusable after an error. Decoded entries still need [`EntryRef::validate`].
 //!
-//! From the bottom up: `entropy`; `text`, `models` and `writers`, which code one column each; `shared`, the state
+//! From the bottom up: `entropy`; `lexicon`; `text`, `models` and `writers`, which code one column each; `shared`, the state
 //! that they share; `entries` and `transfer`, which combine them; and `stream`, which cuts entries into frames. Each
 //! model is written once for both directions, so any change to one changes the wire format.
 //!
@@ -15,6 +15,7 @@ mod columns;
 mod dot_sets;
 mod entries;
 mod entropy;
+mod lexicon;
 mod limits;
 mod models;
 mod shared;
@@ -36,6 +37,9 @@ pub use bulk::{
 };
 pub use columns::{Column, ColumnBits};
 pub use dot_sets::{decode_device_counts, decode_dot_set, encode_device_counts, encode_dot_set};
+pub use lexicon::{
+    Lexicon, LexiconManifest, TrainingLimits, decode_lexicon_part, encode_lexicon_part, train_lexicon,
+};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::{References, StreamContext};
 pub use transfer::{

@@ -7,6 +7,7 @@ use super::entries::{EntryModel, SourceEntry};
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::numbers::BitModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
+use super::lexicon::code_lexicon;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::shared::dictionary::Dictionary;
 use super::stream_context::{References, StreamContext};
@@ -107,9 +108,10 @@ impl EntryDecoder {
 
 /// What an encoder and a decoder keep in step.
 struct Stream {
-    /// For the models that replace the first ones. It has no references.
+    /// For the models that replace the first ones. The first frame takes its references.
     context: StreamContext,
     model: Box<EntryModel>,
+    has_references: bool,
     has_checksums: bool,
     is_primed: bool,
     /// On an encoder, the uncompressed length of what the stream will carry.
@@ -131,15 +133,13 @@ struct Frame {
 
 impl Stream {
     fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Self {
-        let has_checksums = dictionary.is_some() || !matches!(context.references, References::None);
+        let has_references = !matches!(context.references, References::None);
+        let has_checksums = dictionary.is_some() || has_references;
         let (model, has_entry) = (EntryModel::new(context, dictionary), Default::default());
         Self {
-            context: StreamContext {
-                from: context.from.clone(),
-                boards: context.boards.clone(),
-                ..Default::default()
-            },
+            context: context.clone(),
             model,
+            has_references,
             has_checksums,
             is_primed: false,
             priming_length: 0,
@@ -165,13 +165,11 @@ impl Stream {
             if !self.has_entry[frame.entry_count.min(1)].code(coder, entry.is_some()) {
                 break;
             }
-            let has_dictionary = self.model.shared.dictionary.is_some();
-            if !self.model.limit_memory(if has_dictionary {
-                MAX_LARGE_MODEL_MEMORY
-            } else {
-                MAX_MODEL_MEMORY
-            }) {
+            let is_finite = self.model.shared.dictionary.is_some() || self.has_references;
+            if !self.model.limit_memory(if is_finite { MAX_LARGE_MODEL_MEMORY } else { MAX_MODEL_MEMORY }) {
+                let lexicon = self.model.shared.values.get_lexicon();
                 self.model = EntryModel::new(&self.context, None);
+                self.model.load_references(References::None, lexicon);
             }
             let entry = entry.unwrap_or(EntryRef { dot: Dot::default(), stamp: Stamp::ZERO, body: &[] });
             let (start, start_position) = (frame.bodies.len(), coder.get_bit_position());
@@ -196,6 +194,8 @@ impl Stream {
         if std::mem::replace(&mut self.is_primed, true) {
             return Ok(());
         }
+        let lexicon = code_lexicon(coder, &self.context.lexicons)?;
+        self.model.load_references(std::mem::take(&mut self.context.references), lexicon);
         self.model.shared.code_priming(coder, self.priming_length)
     }
 

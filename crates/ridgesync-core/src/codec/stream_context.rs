@@ -1,5 +1,6 @@
 //! The starting point of an entry stream.
 
+use super::lexicon::Lexicon;
 use crate::items::BoardMap;
 use crate::{BoardId, DotSet, Entry};
 
@@ -12,6 +13,8 @@ pub struct StreamContext {
     pub boards: Vec<BoardId>,
     /// Both sides must pass the same variant.
     pub references: References,
+    /// An encoder uses the first. A decoder needs at least the same parts of it, at any index.
+    pub lexicons: Vec<Lexicon>,
 }
 
 /// Data of the receiver that a stream without a dictionary refers to. If the receiver lacks it, a frame fails.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::DotRange;
 use super::table::{DeviceTable, Span};
-use crate::types::range_list::{KeyedRange, append_ranks, append_selection, split_while};
+use crate::types::range_list::{KeyedRange, append_ranks, append_selection, count_members, split_while};
 use crate::{DeviceId, Dot, WriterId};
 
 /// One device's share of a set. Except for iterating over its ranges, no method reads all of its writers.
@@ -30,8 +30,7 @@ impl<'a> DevicePart<'a> {
     }
 
     pub fn count_dots(self) -> u64 {
-        let in_spans: u64 = self.spans.iter().map(|&span| span.count_members()).sum();
-        in_spans + self.plain.iter().map(|&range| range.count_members()).sum::<u64>()
+        count_members(self.spans) + count_members(self.plain)
     }
 
     pub fn count_ranges(self) -> usize {

@@ -25,7 +25,7 @@ pub use self::range::DotRange;
 pub(crate) use self::stored::TableExtension;
 use self::table::Span;
 pub(crate) use self::table::WriterTable;
-use crate::types::range_list::{RangeList, split_while};
+use crate::types::range_list::{RangeList, count_members, split_while};
 use crate::{DeviceId, Dot, WriterId};
 
 /// The length of [`DotSet::compute_bucket_hashes`].
@@ -132,14 +132,20 @@ impl DotSet {
         }
     }
 
+    /// At most [`DotSet::count_ranges`], in constant time.
+    pub(crate) fn get_min_range_count(&self) -> usize {
+        self.spans.len().max(self.plain.len())
+    }
+
     /// The number of devices that have a dot.
     pub fn count_devices(&self) -> usize {
-        self.devices().count()
+        self.list_device_ranges(DeviceId(0)).count()
     }
 
     /// The number of dots of each device.
     pub fn count_by_device(&self) -> DeviceCounts {
-        self.devices().map(|part| (part.device(), part.count_dots())).collect()
+        let devices = self.list_device_ranges(DeviceId(0));
+        devices.map(|(device, spans, plain)| (device, count_members(spans) + count_members(plain))).collect()
     }
 
     /// The number of ranges of each device that has a dot, ascending by device.
@@ -266,26 +272,34 @@ impl DotSet {
     /// The part of `device`, which can be empty.
     pub(crate) fn get_device(&self, device: DeviceId) -> DevicePart<'_> {
         let (mut spans, mut plain) = self.skip_to_device(device);
-        self.split_part(device, &mut spans, &mut plain)
+        self.create_part(split_device(device, &mut spans, &mut plain))
+    }
+
+    /// A faster [`DotSet::get_device`] for strictly ascending devices.
+    pub(crate) fn create_device_cursor<'a>(&'a self) -> impl FnMut(DeviceId) -> DevicePart<'a> {
+        let (mut spans, mut plain) = (&self.spans[..], &self.plain[..]);
+        move |device| {
+            split_while(&mut spans, |span| span.device < device);
+            split_while(&mut plain, |range| range.writer.device() < device);
+            self.create_part(split_device(device, &mut spans, &mut plain))
+        }
     }
 
     /// For each device of `subset`, ascending, the ranks of its dots among this set's dots of that device.
     pub(crate) fn find_ranks(&self, subset: &Self) -> Vec<(DeviceId, Vec<Range<u64>>)> {
         let subset = subset.convert_to(&self.table);
-        subset
-            .devices()
-            .map(|part| (part.device(), self.get_device(part.device()).find_ranks(part)))
-            .collect()
+        let mut get_part = self.create_device_cursor();
+        subset.devices().map(|part| (part.device(), get_part(part.device()).find_ranks(part))).collect()
     }
 
-    /// Reverses [`DotSet::find_ranks`]. Ranks beyond a device's dots select nothing.
+    /// Reverses [`DotSet::find_ranks`]. The devices must be strictly ascending. Ranks beyond a device's dots select nothing.
     pub(crate) fn select_ranks(
         &self,
         ranks: impl Iterator<Item = (DeviceId, impl AsRef<[Range<u64>]>)>,
     ) -> Self {
-        let (mut spans, mut plain) = (Vec::new(), Vec::new());
+        let (mut spans, mut plain, mut get_part) = (Vec::new(), Vec::new(), self.create_device_cursor());
         for (device, ranks) in ranks {
-            self.get_device(device).select_ranks(ranks.as_ref(), &mut spans, &mut plain);
+            get_part(device).select_ranks(ranks.as_ref(), &mut spans, &mut plain);
         }
         Self::from_parts(&self.table, spans.into_iter().collect(), plain.into_iter().collect())
     }
@@ -341,11 +355,16 @@ impl DotSet {
     }
 
     fn list_parts_from(&self, first_device: DeviceId) -> impl Iterator<Item = DevicePart<'_>> + Clone {
+        self.list_device_ranges(first_device).map(|ranges| self.create_part(ranges))
+    }
+
+    /// It needs no look-up in the table.
+    fn list_device_ranges(&self, first_device: DeviceId) -> impl Iterator<Item = DeviceRanges<'_>> + Clone {
         let (mut spans, mut plain) = self.skip_to_device(first_device);
         from_fn(move || {
             let in_plain = plain.first().map(|range| range.writer.device());
             let device = spans.first().map(|span| span.device).into_iter().chain(in_plain).min()?;
-            Some(self.split_part(device, &mut spans, &mut plain))
+            Some(split_device(device, &mut spans, &mut plain))
         })
     }
 
@@ -355,20 +374,24 @@ impl DotSet {
         (spans, &self.plain[self.plain.partition_point(|range| range.writer.device() < device)..])
     }
 
-    /// Splits the part of `device` off the start of `spans` and `plain`.
     #[inline]
-    fn split_part<'a>(
-        &'a self,
-        device: DeviceId,
-        spans: &mut &'a [Span],
-        plain: &mut &'a [DotRange],
-    ) -> DevicePart<'a> {
-        DevicePart {
-            table: self.table.get_device(device),
-            spans: split_while(spans, |span| span.device == device),
-            plain: split_while(plain, |range| range.writer.device() == device),
-        }
+    fn create_part<'a>(&'a self, (device, spans, plain): DeviceRanges<'a>) -> DevicePart<'a> {
+        DevicePart { table: self.table.get_device(device), spans, plain }
     }
+}
+
+/// A device with its spans and its plain ranges.
+type DeviceRanges<'a> = (DeviceId, &'a [Span], &'a [DotRange]);
+
+/// Splits those of `device` off the start of `spans` and `plain`.
+#[inline]
+fn split_device<'a>(
+    device: DeviceId,
+    spans: &mut &'a [Span],
+    plain: &mut &'a [DotRange],
+) -> DeviceRanges<'a> {
+    let spans = split_while(spans, |span| span.device == device);
+    (device, spans, split_while(plain, |range| range.writer.device() == device))
 }
 
 /// Accepts ranges in any order, and ignores those that are not valid.

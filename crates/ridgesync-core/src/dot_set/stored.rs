@@ -68,39 +68,54 @@ impl WriterTable {
 
     /// This table with the writers of `extensions`.
     pub fn extend(&self, extensions: &[TableExtension]) -> Result<Self, DecodeError> {
-        let mut dots = LastDots { extensions, reader: Reader::new(&[]), device: DeviceId(0), result: Ok(()) };
-        let table = self.insert_prefixes(&mut dots);
-        dots.result.and(table)
+        let mut readers = Vec::from_iter(extensions.iter().map(ExtensionReader::new));
+        readers.iter_mut().try_for_each(ExtensionReader::read_device)?;
+        let mut result = Ok(());
+        // All extensions are read side by side, so that the rows of each device are built once.
+        let read_next_device = || {
+            let device = readers.iter().filter_map(|reader| reader.device).min()?;
+            let mut dots = Vec::with_capacity(readers.len());
+            let read = readers.iter_mut().try_for_each(|reader| reader.read_dots(device, &mut dots));
+            read.map(|()| dots).map_err(|error| result = Err(error)).ok()
+        };
+        let table = self.insert_prefixes(std::iter::from_fn(read_next_device).fuse().flatten());
+        result.and(table)
     }
 }
 
-/// The last dot of each writer of some extensions. It ends at the first error.
-struct LastDots<'a> {
-    extensions: &'a [TableExtension],
+/// A position in a [`TableExtension`].
+struct ExtensionReader<'a> {
+    /// It is at the run of a writer.
     reader: Reader<'a>,
-    device: DeviceId,
-    result: Result<(), DecodeError>,
+    /// The device of that writer, or `None` at the end.
+    device: Option<DeviceId>,
 }
 
-impl LastDots<'_> {
-    #[inline]
-    fn read_dot(&mut self) -> Result<Dot, DecodeError> {
-        self.device.0 = self.device.0.wrapping_add(self.reader.read_varint_u32()?);
-        let mut run = [0; 8];
-        run[..RUN_LENGTH].copy_from_slice(self.reader.read_bytes(RUN_LENGTH)?);
-        Ok(Dot::new(WriterId::from_run(self.device, u64::from_le_bytes(run)), self.reader.read_varint_u32()?))
+impl<'a> ExtensionReader<'a> {
+    /// Call [`ExtensionReader::read_device`] next.
+    fn new(extension: &'a TableExtension) -> Self {
+        Self { reader: Reader::new(&extension.0), device: Some(DeviceId(0)) }
     }
-}
-
-impl Iterator for LastDots<'_> {
-    type Item = Dot;
 
     #[inline]
-    fn next(&mut self) -> Option<Dot> {
-        while self.reader.is_empty() {
-            (self.reader, self.device) = (Reader::new(&self.extensions.split_off_first()?.0), DeviceId(0));
+    fn read_device(&mut self) -> Result<(), DecodeError> {
+        self.device = match self.device.filter(|_| !self.reader.is_empty()) {
+            Some(previous) => Some(DeviceId(previous.0.wrapping_add(self.reader.read_varint_u32()?))),
+            None => None,
+        };
+        Ok(())
+    }
+
+    /// Appends the last dot of each of the next writers that belongs to `device`.
+    #[inline]
+    fn read_dots(&mut self, device: DeviceId, dots: &mut Vec<Dot>) -> Result<(), DecodeError> {
+        while self.device == Some(device) {
+            let bytes = self.reader.read_bytes(RUN_LENGTH)?;
+            let run = bytes.iter().rfold(0, |run, &byte| run << 8 | u64::from(byte));
+            dots.push(Dot::new(WriterId::from_run(device, run), self.reader.read_varint_u32()?));
+            self.read_device()?;
         }
-        self.read_dot().map_err(|error| self.result = Err(error)).ok()
+        Ok(())
     }
 }
 

@@ -89,11 +89,12 @@ impl WriterTable {
     }
 
     /// This table with each writer of `last_dots` up to its dot. Fails if a device would exceed [`MAX_POSITION`].
+    /// Each run of one device's dots copies that device's rows.
     pub(super) fn insert_prefixes(&self, last_dots: impl Iterator<Item = Dot>) -> Result<Self, DecodeError> {
-        let mut changed: HashMap<DeviceId, Vec<u64>> = HashMap::default();
+        let (mut contents, mut rows) = (self.0.as_deref().cloned().unwrap_or_default(), Vec::new());
         let mut last_dots = last_dots.peekable();
         while let Some(device) = last_dots.peek().map(|dot| dot.writer.device()) {
-            let rows = changed.entry(device).or_default();
+            rows.clear();
             while let Some(Dot { writer, sequence }) = last_dots.next_if(|dot| dot.writer.device() == device)
             {
                 if !(1..=MAX_POSITION).contains(&sequence) {
@@ -106,11 +107,9 @@ impl WriterTable {
                 }
                 rows.push(create_row(writer, sequence));
             }
-        }
-        let mut contents = self.0.as_deref().cloned().unwrap_or_default();
-        for (device, added) in changed {
-            let old = self.get_device(device);
-            let new_rows = old.insert_rows(added)?;
+            let old_rows = contents.devices.remove(&device).unwrap_or_default();
+            let old = old_rows.as_table(device);
+            let new_rows = old.insert_rows(&mut rows)?;
             let new = new_rows.as_table(device);
             contents.writer_count += new.rows.len() - old.rows.len();
             contents.dot_count += u64::from(new.count_dots() - old.count_dots());
@@ -249,7 +248,7 @@ impl<'a> DeviceTable<'a> {
     }
 
     /// The rows after inserting `added`, whose low bits are their writers' own counts.
-    fn insert_rows(self, mut added: Vec<u64>) -> Result<DeviceRows, DecodeError> {
+    fn insert_rows(self, added: &mut Vec<u64>) -> Result<DeviceRows, DecodeError> {
         let mut hash = *self.hash;
         added.sort_unstable();
         let is_appended = self
@@ -268,7 +267,7 @@ impl<'a> DeviceTable<'a> {
         });
         let (mut rows, mut copied_count, mut growth) =
             (Vec::with_capacity(self.rows.len() + added.len()), 0, 0);
-        for row in added {
+        for &mut row in added {
             let writer = WriterId::from_run(self.device, row >> POSITION_BITS);
             let (offset, count) = self.locate_writer(writer);
             let range = DotRange { writer, first: count + 1, last: get_end(row) };
@@ -306,7 +305,10 @@ impl<'a> DeviceTable<'a> {
 
     #[inline]
     fn find_span_rows(self, span: Span) -> std::ops::Range<usize> {
-        self.find_row(|row| get_end(row) < span.first)..self.find_row(|row| get_end(row) < span.last) + 1
+        // Most spans start at the first row or end at the last, which takes no cache miss to tell.
+        let find_row = |position: u32| self.find_row(|row| get_end(row) < position);
+        let start = if span.first == 1 { 0 } else { find_row(span.first) };
+        start..if span.last == self.dot_count { self.rows.len() } else { find_row(span.last) + 1 }
     }
 
     #[inline]

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use crate::items::{
-    Birth, BoardUpdate, Effect, SliceOperation, ValueRef, is_counter_marker, parse_slice, strip_suffix,
+    Birth, BoardUpdate, Effect, SliceOperation, ValueRef, is_counter_marker, parse_slice,
+    select_repeated_part, strip_suffix,
 };
 use crate::{BoardId, EntryRef, Stamp};
 
@@ -78,5 +79,10 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
     }
     // An `add` writes a marker only if the counter does not exist yet.
     arguments.retain(|argument| !matches!(argument, Argument::Field(name, _) if is_counter_marker(name)));
+    for argument in &mut arguments {
+        if let Argument::Field(_, ValueRef::Text(text)) = argument {
+            *text = select_repeated_part(text);
+        }
+    }
     arguments
 }

@@ -107,6 +107,11 @@ impl<'a> Exclusion<'a> {
                 || self.list_redirected_writes(key).next().is_some())
     }
 
+    /// The stamps that the excluded copies, or the operations that are redirected from it, write to the item of `key` on `board`.
+    pub fn list_void_stamps(self, board: BoardId, key: ItemKey<'_>) -> Vec<Stamp> {
+        self.list_writes(board, key).map(|write| write.item.stamp).collect()
+    }
+
     /// The greatest stamp with which an excluded copy brings the item of `key` to `board`, or a redirected operation shows
     /// that it was there.
     pub fn find_arrival(self, board: BoardId, key: ItemKey<'_>) -> Option<Stamp> {
@@ -122,7 +127,7 @@ impl<'a> Exclusion<'a> {
             (redirection.dot, write.board, write.birth) == (dot, board, key.birth) && self.dots.contains(*id)
         });
         redirections
-            .max_by_key(|(_, redirection, _)| redirection.cause)
+            .max_by_key(|(_, redirection, _)| redirection.get_rank())
             .map(|(_, redirection, _)| redirection.target)
     }
 

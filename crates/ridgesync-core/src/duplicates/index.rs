@@ -79,8 +79,12 @@ impl CopyIndex {
             ranks.sort();
             index.groups.push(ranks);
         }
+        let mut confirmations = Vec::new();
         for notice in notices {
             match notice {
+                Notice::Redirection(redirection) if redirection.is_confirmation() => {
+                    confirmations.push(redirection)
+                }
                 Notice::Redirection(redirection) => index.insert_redirection(redirection),
                 Notice::LostVersions(versions) => {
                     let copy = versions.to_copy();
@@ -90,6 +94,15 @@ impl CopyIndex {
                 _ => {}
             }
         }
+        // Boards need a confirmation only where it overrides a redirection.
+        confirmations.retain(|confirmation| {
+            let ids = confirmation.writes.iter().filter_map(|write| write.id.as_deref());
+            ids.flat_map(|id| index.list_redirections(id)).any(|(_, other, _)| {
+                (other.dot, &other.writes) == (confirmation.dot, &confirmation.writes)
+                    && other.get_rank() < confirmation.get_rank()
+            })
+        });
+        confirmations.into_iter().for_each(|confirmation| index.insert_redirection(confirmation));
         index
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ItemWrite, RequestCopy, WriteKind, shorten_writes};
+use super::{ItemWrite, MAX_LISTED_ID_COUNT, RequestCopy, WriteKind, shorten_writes};
 use crate::items::ItemKey;
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Stamp, WriterId};
@@ -18,6 +18,9 @@ pub struct LostVersions {
 }
 
 impl LostVersions {
+    /// A report of more versions omits the ids of their tasks.
+    pub(crate) const MAX_NAMED_COUNT: usize = MAX_LISTED_ID_COUNT;
+
     /// `find_versions` calls its argument with a board, the key of a task that has a slot there, and a lost stamp of that task.
     pub(crate) fn new(
         write_offs: &DotSet,

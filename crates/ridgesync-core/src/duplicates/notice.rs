@@ -1,5 +1,6 @@
 //! Orders of the fleet's operator, and reports of repeated requests and lost versions. They travel outside the causal order, first in every meeting.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -34,11 +35,27 @@ pub enum Notice {
     Redirection(Arc<Redirection>),
     /// Moves or repairs have copied versions from written-off entries.
     LostVersions(Arc<LostVersions>),
+    /// A revocation of each device from `first` to `last`, which are those that one delegate can enroll.
+    RangeRevocation {
+        /// The lowest index.
+        first: DeviceId,
+        /// The highest index.
+        last: DeviceId,
+    },
+    /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes. The first selects one
+    /// of [`Notice::BUCKET_COUNT`] buckets. A session sends each bucket that differs whole, so issue many into few.
+    Statement(Arc<[u8]>),
 }
 
 impl Notice {
     /// The most entries in one write-off.
     pub const MAX_WRITE_OFF_COUNT: u32 = 1_000_000;
+
+    /// The buckets by which peers compare their notices.
+    pub const BUCKET_COUNT: usize = 64;
+
+    /// The longest statement.
+    pub const MAX_STATEMENT_LENGTH: usize = 4096;
 
     /// The bytes that the signature covers.
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -47,7 +64,22 @@ impl Notice {
 
     /// Whether it is an order, which is valid only with the fleet authority's signature.
     pub fn is_order(&self) -> bool {
-        matches!(self, Self::Revocation { .. } | Self::WriteOff { .. })
+        matches!(
+            self,
+            Self::Revocation { .. }
+                | Self::RangeRevocation { .. }
+                | Self::WriteOff { .. }
+                | Self::Statement(_)
+        )
+    }
+
+    /// The devices that it revokes.
+    pub fn get_revoked_devices(&self) -> Option<RangeInclusive<DeviceId>> {
+        match *self {
+            Self::Revocation { device } => Some(device..=device),
+            Self::RangeRevocation { first, last } => Some(first..=last),
+            _ => None,
+        }
     }
 
     pub(crate) fn get_copies(&self) -> Option<&[RequestCopy]> {
@@ -63,6 +95,8 @@ impl Notice {
     pub fn is_valid(&self) -> bool {
         match self {
             Self::Revocation { .. } => true,
+            Self::RangeRevocation { first, last } => first <= last,
+            Self::Statement(content) => content.len() <= Self::MAX_STATEMENT_LENGTH,
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),
             Self::ProvenRetry { dot } => dot.is_valid(),
             Self::LostVersions(versions) => versions.is_valid(),

@@ -3,16 +3,17 @@
 //! A create takes the next birth that its author knows to be free, so two copies can create different items. Other creates can
 //! have the void birth too. So the item that an operation means follows from its causal past, and a notice reports it.
 //!
-//! The same notice corrects a translation that a reissue has outdated.
+//! The same notice corrects a translation that follows a write-off.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::{ItemWrite, MAX_LISTED_ID_COUNT, RequestCopy, WriteKind};
 use crate::entry::Exemption;
 use crate::items::{
-    Birth, Effect, ItemKey, Reattribution, SUBSTITUTE_CREATE_STAMP, SliceOperation, parse_slice,
+    Birth, Effect, Evidence, ItemKey, Reattribution, SUBSTITUTE_CREATE_STAMP, SliceOperation, Verdict,
+    parse_slice,
 };
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, Entry, EntryRef, Stamp};
@@ -28,18 +29,17 @@ pub struct Redirection {
     pub(super) writes: Vec<ItemWrite>,
 }
 
-/// Of the redirections of one operation, that with the greatest cause counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum RedirectionCause {
-    /// The operations were translated without some of these reissued arrivals. This applies in every cut with their entry.
-    LateArrivals { count: u32 },
+    /// Devices can have translated the operations with and without a written-off entry. This applies in every cut with their entry.
+    Translation(Evidence),
     /// They are on items that one copy has created. This applies while that copy is void and the other counts.
     VoidCopy { void_dot: Dot, counted_dot: Dot },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct RedirectionTarget {
-    /// The stamp that the void create writes.
+    /// The stamp that the void create writes. The operations lose the lower versions that they have copied.
     pub void_stamp: Stamp,
     /// The birth and the incarnation in the create that counts.
     pub birth: Birth,
@@ -90,24 +90,62 @@ struct Arrival<'a> {
 
 impl Redirection {
     pub(crate) fn from_reattribution(found: &Reattribution<'_>) -> Self {
-        let (entry, birth, operations) = (found.entry, found.birth, found.operations.iter());
+        let (entry, birth, operations) = (found.entry, found.verdict.birth, found.operations.iter());
+        // A repair then carries the values of the task itself.
+        let void_stamp = match found.has_foreign_values {
+            true => found.operations[0].1.get_stamp(entry.stamp),
+            false => SUBSTITUTE_CREATE_STAMP,
+        };
         Self {
             dot: entry.dot,
             stamp: entry.stamp,
-            cause: RedirectionCause::LateArrivals { count: found.arrival_count },
-            target: RedirectionTarget {
-                void_stamp: SUBSTITUTE_CREATE_STAMP,
-                birth,
-                incarnation: Stamp::ZERO,
-            },
+            cause: RedirectionCause::Translation(found.verdict.evidence),
+            target: RedirectionTarget { void_stamp, birth, incarnation: Stamp::ZERO },
             writes: operations.map(|(board, operation)| ItemWrite::new(entry, *board, operation)).collect(),
         }
+    }
+
+    /// Its verdict on a translation, with the id, the dot and the board of the edit, the delete or the departure.
+    pub(crate) fn get_verdict(&self) -> Option<(&[u8], (Dot, BoardId), Verdict)> {
+        let RedirectionCause::Translation(evidence) = self.cause else { return None };
+        let write = self.writes.iter().find(|write| write.kind == WriteKind::Other)?;
+        Some((write.id.as_deref()?, (self.dot, write.board), Verdict { evidence, birth: self.target.birth }))
+    }
+
+    /// The same verdict for the translation that `entry` has of its operations, if that differs and is the only candidate.
+    pub(crate) fn adapt_to_entry(&self, entry: EntryRef<'_>) -> Option<Self> {
+        let mut births = BTreeSet::new();
+        for (board, slice) in entry.slices() {
+            for operation in parse_slice(slice).filter(|operation| operation.birth.is_from_earlier_release())
+            {
+                let own = ItemWrite::new(entry, board, &operation);
+                let is_match = |write: &ItemWrite| ItemWrite { birth: own.birth, ..write.clone() } == own;
+                births.extend(self.writes.iter().any(is_match).then_some(own.birth));
+            }
+        }
+        // The transaction can have another operation on a namesake.
+        if births.contains(&self.writes.first()?.birth) {
+            return None;
+        }
+        let birth = births.get(&self.target.birth).or(births.first().filter(|_| births.len() == 1))?;
+        let writes = self.writes.iter().map(|write| ItemWrite { birth: *birth, ..write.clone() });
+        birth.is_translated().then(|| Self { writes: writes.collect(), ..*self })
+    }
+
+    /// Of the redirections of one operation, that with the greatest rank counts.
+    pub(super) fn get_rank(&self) -> (RedirectionCause, Birth) {
+        (self.cause, self.target.birth)
+    }
+
+    /// Whether it gives its operations the birth that they have. It then only publishes a verdict.
+    pub(super) fn is_confirmation(&self) -> bool {
+        self.get_copies().is_none() && self.writes.iter().all(|write| write.birth == self.target.birth)
     }
 
     /// The void copy and the one that counts, if those are its cause.
     pub(super) fn get_copies(&self) -> Option<[Dot; 2]> {
         match self.cause {
-            RedirectionCause::LateArrivals { .. } => None,
+            RedirectionCause::Translation(_) => None,
             RedirectionCause::VoidCopy { void_dot, counted_dot } => Some([void_dot, counted_dot]),
         }
     }

@@ -5,12 +5,13 @@ use std::fmt;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::compression::COMPRESSED_MARKER;
 use super::slot::SUFFIX_LENGTH;
 use super::slot_list::{Position, SlotList};
 use super::value::to_str;
 use super::{
     Conflict, Item, ItemKey, ItemKind, PendingTask, SliceOperation, Slot, SlotData, SlotDifference,
-    parse_slice,
+    SlotFilter, parse_slice,
 };
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, DecodeError, Entry, Stamp};
@@ -32,11 +33,11 @@ pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
 /// [`BoardState::items`] to test convergence.
 #[derive(Clone, Default)]
 pub struct BoardState {
-    slots: SlotList,
-    due_ids: imbl::OrdSet<Box<str>>,
+    pub(super) slots: SlotList,
+    pub(super) due_ids: imbl::OrdSet<Box<str>>,
     /// The slots that may have a conflict.
-    conflict_count: usize,
-    pending_count: usize,
+    pub(super) conflict_count: usize,
+    pub(super) pending_count: usize,
 }
 
 thread_local! {
@@ -96,7 +97,7 @@ impl BoardState {
 
     /// The slots of [`BoardState::pending_tasks`].
     pub fn pending_slots(&self) -> impl Iterator<Item = &Slot> {
-        self.slots.iter().filter(|slot| slot.is_pending()).take(self.pending_count)
+        self.select_slots(SlotFilter::Pending).take(self.pending_count)
     }
 
     /// The names of the fields of the item `id` whose latest values have not arrived, ascending.
@@ -149,7 +150,7 @@ impl BoardState {
     /// Like [`BoardState::list_conflicts`], with the slot of each.
     pub(crate) fn list_slot_conflicts(&self, board: BoardId) -> Vec<(&Slot, Conflict)> {
         let (mut pairs, mut conflicts) = (Vec::new(), Vec::new());
-        for slot in self.slots.iter().filter(|slot| slot.may_have_conflict()).take(self.conflict_count) {
+        for slot in self.select_slots(SlotFilter::Conflicting).take(self.conflict_count) {
             slot.collect_conflicts(board, &mut conflicts);
             pairs.extend(conflicts.drain(..).map(|conflict| (slot, conflict)));
         }
@@ -169,6 +170,16 @@ impl BoardState {
     /// Every slot, ascending by key.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> + Clone {
         self.slots.iter()
+    }
+
+    /// Calls `visit` with every slot, ascending by key, and leaves the board as compressed as it was.
+    pub(crate) fn scan_slots(&self, visit: impl FnMut(&Slot)) {
+        self.slots.scan_slots(visit);
+    }
+
+    /// The slots that match `filter`, ascending by key. It decompresses only the chunks that have one.
+    pub(crate) fn select_slots(&self, filter: SlotFilter) -> impl Iterator<Item = &Slot> {
+        self.slots.iter_matches(filter)
     }
 
     /// The slots whose id, without its suffix, is at least `start`, ascending.
@@ -232,10 +243,11 @@ impl BoardState {
         self.slots.is_same_allocation(&other.slots)
     }
 
-    /// Calls `visit` with each slot that was written since this state was a clone of `earlier`.
+    /// Calls `visit` with each slot that was written since this state was a clone of `earlier`. After an eviction it
+    /// can also get the other slots of the same chunks.
     pub(crate) fn visit_changed_slots<'a>(&'a self, earlier: &Self, visit: impl FnMut(&'a Slot)) {
         if !self.slots.is_same_allocation(&earlier.slots) {
-            self.slots.visit_changed_slots(&earlier.slots, visit);
+            self.slots.visit_changed_slots(&earlier.slots, None, visit);
         }
     }
 
@@ -245,6 +257,19 @@ impl BoardState {
         self.slots.diff(&other.slots)
     }
 
+    /// Replaces the slots with `keys` by those of `source`, if it has them.
+    pub(crate) fn copy_slots<'a>(&mut self, source: &Self, keys: impl Iterator<Item = ItemKey<'a>>) {
+        for slot in keys.filter_map(|key| source.get_slot_by_key(key)) {
+            self.replace_slot(self.slots.find(slot.key()), slot.clone());
+            if self.slots_with_id(slot.id_bytes()).any(Slot::is_due) {
+                self.due_ids.insert(to_str(slot.id_bytes()).into());
+            } else {
+                self.due_ids.remove(to_str(slot.id_bytes()));
+            }
+            self.assign_suffixes(slot.id_bytes());
+        }
+    }
+
     /// Appends `slot`. Fails unless its key exceeds all others.
     pub fn push_slot(&mut self, slot: Slot) -> Result<(), DecodeError> {
         if self.slots.last().is_some_and(|last| last.key() >= slot.key()) {
@@ -252,6 +277,11 @@ impl BoardState {
         }
         self.push_last_slot(slot);
         Ok(())
+    }
+
+    /// Puts `slot`, with its suffix if it has one, in place of the slot with its key. For a copy that is only read.
+    pub fn overwrite_slot(&mut self, slot: Slot) {
+        self.replace_slot(self.slots.find(slot.key()), slot);
     }
 
     fn push_last_slot(&mut self, mut slot: Slot) {
@@ -297,7 +327,7 @@ impl BoardState {
         (!slots.is_same_allocation(&self.slots)).then(|| Self { slots, ..self.clone() })
     }
 
-    /// The disk form: each slot with a length prefix.
+    /// The plain form: each slot with a length prefix.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.slots().map(|slot| slot.as_bytes().len() + 2).sum());
         self.slots().for_each(|slot| write_prefixed(&mut bytes, slot.as_bytes()));
@@ -314,8 +344,12 @@ impl BoardState {
         Ok(state)
     }
 
-    /// Like [`BoardState::from_bytes`] for a value whose checksum the store has verified. It parses no slot.
+    /// Like [`BoardState::from_bytes`] for a value whose checksum the store has verified, in the plain or the compressed
+    /// form. It parses no slot.
     pub(crate) fn from_saved_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if let [COMPRESSED_MARKER, bytes @ ..] = bytes {
+            return Self::from_compressed_bytes(bytes);
+        }
         let mut reader = Reader::new(bytes);
         let mut state = Self::default();
         while !reader.is_empty() {
@@ -411,7 +445,10 @@ pub(crate) fn strip_suffix(id: &[u8]) -> Option<&[u8]> {
 
 impl PartialEq for BoardState {
     fn eq(&self, other: &Self) -> bool {
-        self.is_same_allocation(other) || self.diff(other).all(|(slot, other_slot)| slot == other_slot)
+        // The lengths tell most changed boards apart without a read of their slots.
+        self.is_same_allocation(other)
+            || (self.slots.count_bytes() == other.slots.count_bytes()
+                && self.diff(other).all(|(slot, other_slot)| slot == other_slot))
     }
 }
 

@@ -5,12 +5,13 @@ use smallvec::SmallVec;
 
 use super::{
     AbsentField, BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference,
-    parse_slice,
 };
+use crate::types::board_slices::BoardSlices;
+use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
 
-/// A board's slots are prefetched if it has at most this many for each operation.
-const MAX_PREFETCH_FACTOR: usize = 4;
+/// All slots of a board are read in order if it has at most this many for each operation. Otherwise each is searched.
+const MAX_SCAN_FACTOR: usize = 4;
 
 /// An operation after whether its entry is in the run, and not later, and the stamp of that entry.
 type StampedOperation<'a> = (bool, Stamp, SliceOperation<'a>);
@@ -23,22 +24,28 @@ pub fn coalesce_entries<'a>(
     later_entries: impl IntoIterator<Item = &'a Entry>,
     boards: &BoardMap,
 ) -> Difference {
-    let entries = entries.into_iter().map(|entry| (true, entry));
-    let mut slices = Vec::new();
-    for (is_in_run, entry) in entries.chain(later_entries.into_iter().map(|entry| (false, entry))) {
-        slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, is_in_run, entry.stamp, slice)));
-    }
-    slices.sort_by_key(|(board, ..)| *board);
+    let mut entries = Vec::from_iter(entries);
+    let run_length = entries.len();
+    entries.extend(later_entries);
+    // The operations of each board overwrite those of the previous one.
     let (mut difference, mut operations, mut output) = (Difference::new(), Vec::new(), Vec::new());
-    for slices in slices.chunk_by(|left, right| left.0 == right.0) {
-        let (board, is_in_run, ..) = slices[0];
-        let Some(state) = boards.get(&board).filter(|_| is_in_run) else { continue };
-        operations.clear();
-        for &(_, is_in_run, stamp, slice) in slices {
-            operations.extend(parse_slice(slice).map(|operation| (is_in_run, stamp, operation)));
+    for (board, slices) in BoardSlices::new(&entries).list_boards() {
+        let Some(state) = boards.get(&board).filter(|_| slices[0].entry_index < run_length) else { continue };
+        let mut count = 0;
+        for slice in slices {
+            let mut reader = Reader::new(slice.operations);
+            while !reader.is_empty() {
+                operations.resize_with(operations.len().max(count + 1), StampedOperation::default);
+                let (is_in_run, stamp, operation) = &mut operations[count];
+                (*is_in_run, *stamp) = (slice.entry_index < run_length, slice.get_stamp());
+                if operation.read_in_place(&mut reader).is_err() {
+                    break;
+                }
+                count += 1;
+            }
         }
         output.clear();
-        coalesce_board(board, state, &operations, &mut output);
+        coalesce_board(board, state, &operations[..count], &mut output);
         difference.push((board, Bytes::copy_from_slice(&output)));
     }
     difference
@@ -49,30 +56,64 @@ pub(crate) fn prefetch_slots(state: &BoardState) {
     std::hint::black_box(state.slots().fold(0, |sum, slot| sum ^ slot.as_bytes()[0]));
 }
 
+impl BoardState {
+    /// Whether reading all slots is cheaper than searching those of `operation_count` operations.
+    pub(crate) fn is_scan_cheaper(&self, operation_count: usize) -> bool {
+        operation_count * MAX_SCAN_FACTOR >= self.slot_count()
+    }
+}
+
 fn coalesce_board(
     board: BoardId,
     state: &BoardState,
     operations: &[StampedOperation<'_>],
     output: &mut Vec<u8>,
 ) {
-    if operations.len() * MAX_PREFETCH_FACTOR >= state.slot_count() {
+    let mut slots = state.is_scan_cheaper(operations.len()).then(|| {
         prefetch_slots(state);
-    }
-    let mut operations: Vec<_> = operations.iter().collect();
-    operations.sort_by_key(|(.., operation)| operation.key());
+        state.slots().map(|slot| (slot.key(), slot)).peekable()
+    });
+    let operations = sort_by_item_key(operations);
     for operations in operations.chunk_by(|left, right| left.2.key() == right.2.key()) {
-        if let (true, _, first) = operations[0] {
-            coalesce_slot(board, state.get_slot_by_key(first.key()), operations).write(board, output);
-        }
+        let (true, _, first) = operations[0] else { continue };
+        let key = first.key();
+        let slot = match &mut slots {
+            Some(slots) => {
+                while slots.next_if(|(other, _)| *other < key).is_some() {}
+                slots.next_if(|(other, _)| *other == key).map(|(_, slot)| slot)
+            }
+            None => state.get_slot_by_key(key),
+        };
+        coalesce_slot(board, slot, operations, output);
     }
 }
 
-/// `slot` has applied all of `operations`.
-fn coalesce_slot<'a>(
+/// A stable sort. It compares 16 bytes of each id as a number, which seldom leaves a tie between different ids.
+fn sort_by_item_key<'a, 'b>(operations: &'a [StampedOperation<'b>]) -> Vec<&'a StampedOperation<'b>> {
+    let extract_prefix = |id: &[u8]| {
+        let (mut bytes, length) = ([0; size_of::<u128>()], id.len().min(size_of::<u128>()));
+        bytes[..length].copy_from_slice(&id[..length]);
+        u128::from_be_bytes(bytes)
+    };
+    let prefixes = operations.iter().map(|(.., operation)| extract_prefix(operation.item));
+    let mut order = Vec::from_iter(prefixes.zip(0usize..));
+    order.sort_unstable();
+    let mut sorted = Vec::with_capacity(order.len());
+    for ties in order.chunk_by(|left, right| left.0 == right.0) {
+        let start = sorted.len();
+        sorted.extend(ties.iter().map(|&(_, index)| &operations[index]));
+        sorted[start..].sort_by_key(|(.., operation)| operation.key());
+    }
+    sorted
+}
+
+/// Appends the difference of `slot`, which has applied all of `operations`.
+fn coalesce_slot(
     board: BoardId,
     slot: Option<&Slot>,
-    operations: &[&StampedOperation<'a>],
-) -> SlotDifference<'a> {
+    operations: &[&StampedOperation<'_>],
+    output: &mut Vec<u8>,
+) {
     let mut counted = operations.iter().filter(|(.., operation)| !operation.effect.is_addition());
     let mut base = slot.map(Slot::tallies).unwrap_or_default();
     counted.clone().for_each(|(.., operation)| base.undo(&operation.effect));
@@ -133,5 +174,5 @@ fn coalesce_slot<'a>(
             is_later_move,
         );
     }
-    difference
+    difference.write(board, output);
 }

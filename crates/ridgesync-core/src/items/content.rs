@@ -1,5 +1,7 @@
 //! The fields of an item on one board. Each is a register that either has its value, or says where the value went.
 
+use std::cmp::Ordering;
+
 use smallvec::SmallVec;
 
 use super::encoding::{is_valid_list, is_valid_name, read_stamp, write_stamp};
@@ -74,7 +76,9 @@ impl<'a> Content<'a> {
     pub fn registers(&self, board: BoardId) -> impl Iterator<Item = Register<'a>> {
         let (mut fields, mut absent) = (&self.fields[..], &self.absent[..]);
         std::iter::from_fn(move || match (fields.first(), absent.first()) {
-            (Some(field), other) if other.is_none_or(|other| field.name < other.name) => {
+            (Some(field), other)
+                if other.is_none_or(|other| compare_names(field.name, other.name).is_lt()) =>
+            {
                 Some(Register::from_field(*fields.split_off_first()?, board))
             }
             _ => Some((*absent.split_off_first()?).into()),
@@ -139,8 +143,8 @@ impl<'a> Content<'a> {
     #[inline]
     fn merge_register(&mut self, board: BoardId, register: Register<'a>) -> bool {
         let Register { name, stamp, address, value } = register;
-        let field_index = self.fields.binary_search_by_key(&name, |field| field.name);
-        let absent_index = self.absent.binary_search_by_key(&name, |field| field.name);
+        let field_index = self.fields.binary_search_by(|field| compare_names(field.name, name));
+        let absent_index = self.absent.binary_search_by(|field| compare_names(field.name, name));
         let current = match (field_index, absent_index) {
             (Ok(index), _) => Some(Register::from_field(self.fields[index], board)),
             (_, Ok(index)) => Some(self.absent[index].into()),
@@ -231,6 +235,12 @@ impl<'a> Content<'a> {
             && (self.absent.is_empty()
                 || self.registers(BoardId::default()).is_sorted_by(|left, right| left.name < right.name))
     }
+}
+
+/// The order of the bytes. Most names of one item differ in the first, which saves a call of `memcmp`.
+#[inline]
+fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
+    left.first().cmp(&right.first()).then_with(|| left.cmp(right))
 }
 
 /// Puts `element`, or nothing, at the `position` that a binary search of `list` returned.

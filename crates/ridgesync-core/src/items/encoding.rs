@@ -149,7 +149,10 @@ impl<'a> Element<'a> for Field<'a> {
             && match self.value {
                 ValueRef::UInt(value) => i64::try_from(value).is_err(),
                 ValueRef::Float(bits) => f64::from_bits(bits).is_finite(),
-                ValueRef::Text(text) => is_valid_text(text, MAX_VALUE_LENGTH),
+                ValueRef::Text(text) => {
+                    is_valid_text(text, MAX_VALUE_LENGTH)
+                        || super::BlobReference::from_value(self.value).is_some()
+                }
                 _ => true,
             }
     }
@@ -225,16 +228,6 @@ pub(super) fn write_list<'a, T: Element<'a>>(output: &mut Vec<u8>, elements: &[T
     for element in elements {
         element.write(base, output);
     }
-}
-
-#[inline]
-pub(super) fn read_list<'a, A: Array<Item: Element<'a>>>(
-    reader: &mut Reader<'a>,
-    base: Stamp,
-) -> Result<SmallVec<A>, DecodeError> {
-    let mut elements = SmallVec::new();
-    read_list_into(reader, base, &mut elements)?;
-    Ok(elements)
 }
 
 #[inline(always)]

@@ -1,6 +1,6 @@
 //! The identity of an item: the id that its client chose, and the create that it comes from.
 
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::types::serialization::compute_hash;
 use crate::varint::{Reader, write_varint};
@@ -43,6 +43,18 @@ pub enum Birth {
         /// See [`Birth`].
         generation: u32,
     },
+}
+
+impl ItemKey<'_> {
+    /// A hash that is equal on every device. The store has it.
+    #[inline]
+    pub(crate) fn compute_hash(self) -> u64 {
+        let Self { id, birth } = self;
+        let board = birth.board().map_or(u64::from(birth == Birth::Unknown), |board| board.0.wrapping_add(2));
+        // A short input is only added to the seed, so similar seeds and similar ids would collide.
+        let birth = u128::from(board) << 32 | u128::from(birth.generation());
+        xxh3_64_with_seed(id, xxh3_64(&birth.to_le_bytes()))
+    }
 }
 
 impl Birth {

@@ -4,17 +4,23 @@
 //! [`SliceOperation`] per item, and applies to a [`BoardState`] without the entry's other slices. The shown
 //! items are a function of the set of applied slices. See `docs/reference/items.md` for the semantics and layouts.
 
+mod ambiguous_scopes;
+mod blob_reference;
 mod board;
+mod chunk;
 mod coalesce;
+mod compression;
 mod content;
 mod difference;
 mod draft;
 mod encoding;
 mod expiry;
 mod facts;
+mod generated_ids;
 mod imports;
 mod item;
 mod key;
+mod key_hashes;
 pub mod limits;
 mod lost_moves;
 mod lost_versions;
@@ -30,6 +36,7 @@ mod repair_scope;
 mod repair_time;
 mod reserved_names;
 mod restoration;
+mod sealed_text;
 mod slice;
 mod slot;
 mod slot_list;
@@ -41,26 +48,34 @@ mod task_index;
 mod transaction;
 mod translation;
 mod unjoined_copies;
+mod unlogged;
 mod value;
 mod void_versions;
 
+pub use self::blob_reference::{BlobHash, BlobReference, MAX_BLOB_SIZE};
 pub(crate) use board::strip_suffix;
 pub use board::{BoardMap, BoardState, apply_entry};
+pub(crate) use chunk::SlotFilter;
 pub use coalesce::coalesce_entries;
 pub(crate) use coalesce::prefetch_slots;
+pub use compression::SlotEviction;
 pub use content::{AbsentField, Content, Register};
 pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use facts::OperationFacts;
+pub use generated_ids::{ItemIdGenerator, is_generated_id};
 pub(crate) use imports::{build_import_repair, may_show_ignored_import};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
-pub(crate) use lost_moves::LoggedMoves;
+pub(crate) use key_hashes::IndexScope;
 pub use lost_moves::list_current_conflicts;
+pub(crate) use lost_moves::{LoggedMoves, MoveState};
 pub(crate) use lost_versions::VersionSearch;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::SUBSTITUTE_CREATE_STAMP;
-pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};
+pub(crate) use orphans::{
+    build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_matches, visit_changed_slots,
+};
 pub use overlap::Overlap;
 pub use path_compression::compress_paths;
 pub use properties::BoardUpdate;
@@ -69,8 +84,13 @@ pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub use reserved_names::is_counter_marker;
 pub(crate) use reserved_names::is_removable_marker;
-pub use restoration::{LogExtent, LoggedOperation, Restoration, build_restoration, needs_restoration};
+pub use restoration::{
+    LogExtent, LoggedOperation, Restoration, build_provisional_restoration, build_restoration,
+    needs_restoration,
+};
 pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};
+pub(crate) use sealed_text::select_repeated_part;
+pub use sealed_text::{SEALED_IDENTITY_LENGTH, SEALED_PREFIX};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };
@@ -80,7 +100,10 @@ pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
 pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
-pub use translation::{ProvisionalSlots, Relabeling, Translator, WriteOffs};
-pub(crate) use translation::{Reattribution, find_reattributions, has_untranslated_operation};
+pub(crate) use translation::{
+    Evidence, Reattribution, SharedIdSearch, Verdict, Verdicts, find_reattributions,
+    has_untranslated_operation,
+};
+pub use translation::{OperationFilter, ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
 pub(crate) use void_versions::{build_undeletion, find_overruled_delete};

@@ -8,22 +8,45 @@ use smallvec::SmallVec;
 use super::repair_scope::{RepairScope, list_linked_boards};
 use super::{
     Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
-    TaskIndex, WriteTime, build_repair,
+    SlotFilter, TaskIndex, WriteTime, build_repair,
 };
+use crate::types::parallel::update_in_parallel;
 use crate::{BoardId, Stamp};
 
 /// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
 pub(crate) const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp::from_bits(1);
 
 /// Calls `visit` with each slot of `boards` that has changed since `earlier`.
-pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: impl FnMut(BoardId, &Slot)) {
-    for difference in earlier.diff(boards) {
-        let (&board, old_state, state) = match difference {
-            DiffItem::Add(board, state) => (board, &BoardState::default(), state),
-            DiffItem::Update { old, new } => (new.0, old.1, new.1),
-            DiffItem::Remove(..) => continue,
-        };
-        state.visit_changed_slots(old_state, |slot| visit(board, slot));
+pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, visit: impl FnMut(BoardId, &Slot)) {
+    visit_changed_matches(boards, earlier, None, visit);
+}
+
+/// Like [`visit_changed_slots`], but it may skip any slot that does not match `filter`.
+pub fn visit_changed_matches(
+    boards: &BoardMap,
+    earlier: &BoardMap,
+    filter: Option<SlotFilter>,
+    mut visit: impl FnMut(BoardId, &Slot),
+) {
+    let empty = BoardState::default();
+    let mut changes: Vec<_> = (earlier.diff(boards))
+        .filter_map(|difference| match difference {
+            DiffItem::Add(board, state) => Some((*board, &empty, state, SmallVec::<[&Slot; 4]>::new())),
+            DiffItem::Update { old, new } => Some((*new.0, old.1, new.1, SmallVec::new())),
+            DiffItem::Remove(..) => None,
+        })
+        .collect();
+    // A new board is not searched, and its slots could be many.
+    update_in_parallel(&mut changes, |(_, old_state, state, slots)| {
+        if old_state.slots.count_bytes() > 0 {
+            state.slots.visit_changed_slots(&old_state.slots, filter, |slot| slots.push(slot));
+        }
+    });
+    for (board, old_state, state, slots) in changes {
+        match old_state.slots.count_bytes() {
+            0 => state.slots.visit_changed_slots(&old_state.slots, filter, |slot| visit(board, slot)),
+            _ => slots.into_iter().for_each(|slot| visit(board, slot)),
+        }
     }
 }
 

@@ -4,49 +4,99 @@
 //! if an older copy of the task arrives. The device then writes a repair in the same atomic step, which gives every
 //! holder the same knowledge (journal/decisions/forwarding-records.md).
 
+use std::hash::BuildHasher;
+use std::ops::Range;
+
 use bytes::Bytes;
-use foldhash::HashMap;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use smallvec::smallvec;
 
-use super::{Birth, Content, Difference, ItemKey, Location, Register, SlotData, SlotDifference};
+use super::{AbsentField, Birth, Content, Difference, ItemKey, Location, Register, SlotData, SlotDifference};
 use crate::BoardId;
+use crate::types::prefetch::prefetch_bytes;
 use crate::varint::Reader;
 
 /// The slot with a task's highest key. Of two with that key, the one that has the task is later.
 struct LastSlot<'a> {
+    key: ItemKey<'a>,
     rank: (Location, bool),
     board: BoardId,
     bytes: &'a [u8],
 }
 
+/// A forwarding record without a conflict.
+struct Record {
+    /// Its position in the slots of its board.
+    range: Range<usize>,
+    /// The index of its task's [`LastSlot`].
+    task_index: usize,
+}
+
 /// `difference` with each forwarding record that has no conflict compressed, if its task has a later slot.
 pub fn compress_paths(difference: &Difference) -> Difference {
-    let mut last_slots = HashMap::<ItemKey<'_>, LastSlot<'_>>::default();
+    let (last_slots, records) = index_tasks(difference);
+    let (mut slot, mut last_slot, mut output) =
+        (SlotDifference::default(), SlotDifference::default(), Vec::new());
+    let mut compressed = Difference::with_capacity(difference.len());
+    for ((board, bytes), mut records) in difference.iter().zip(records) {
+        records.retain(|record| last_slots[record.task_index].board != *board);
+        prefetch_bytes(records.iter().map(|record| last_slots[record.task_index].bytes));
+        output.clear();
+        let mut copied_length = 0;
+        for Record { range, task_index } in records {
+            let last = &last_slots[task_index];
+            if slot.read_in_place(&mut Reader::new(&bytes[range.clone()])).is_ok()
+                && last_slot.read_in_place(&mut Reader::new(last.bytes)).is_ok()
+                && slot.change.compress(*board, last, &last_slot.change)
+            {
+                output.extend_from_slice(&bytes[copied_length..range.start]);
+                slot.write(*board, &mut output);
+                copied_length = range.end;
+            }
+        }
+        let bytes = match copied_length {
+            0 => bytes.clone(),
+            _ => Bytes::from([&output[..], &bytes[copied_length..]].concat()),
+        };
+        compressed.push((*board, bytes));
+    }
+    compressed
+}
+
+/// The last slot of each task of `difference`, and the records on each of its boards.
+fn index_tasks(difference: &Difference) -> (Vec<LastSlot<'_>>, Vec<Vec<Record>>) {
+    let (mut last_slots, mut all_records) = (Vec::<LastSlot<'_>>::new(), Vec::new());
+    // Each index into `last_slots` has its hash, so that growing the table reads no id.
+    let (mut indices, hasher) = (HashTable::<(u64, usize)>::new(), foldhash::fast::RandomState::default());
     for (board, bytes) in difference {
+        let (mut records, mut end) = (Vec::new(), 0);
         visit_slots(bytes, |SlotDifference { change, .. }, bytes| {
-            let Some(key) = change.location().filter(|_| matches!(change.birth, Birth::Task { .. })) else {
+            end += bytes.len();
+            let Some(winner) = change.location().filter(|_| matches!(change.birth, Birth::Task { .. }))
+            else {
                 return;
             };
-            let slot = LastSlot { rank: (key, key.board == Some(*board)), board: *board, bytes };
+            let (key, rank) = (change.key(), (winner, winner.board == Some(*board)));
+            let (slot, hash) = (LastSlot { key, rank, board: *board, bytes }, hasher.hash_one(key));
+            let is_same = |&(other, index): &(u64, usize)| other == hash && last_slots[index].key == key;
+            let task_index = match indices.entry(hash, is_same, |(hash, _)| *hash) {
+                Entry::Occupied(entry) => entry.get().1,
+                Entry::Vacant(entry) => entry.insert((hash, last_slots.len())).get().1,
+            };
             let get_rank = |slot: &LastSlot<'_>| (slot.rank.0.rank(), slot.rank.1);
-            if last_slots.get(&change.key()).is_none_or(|last| get_rank(last) < get_rank(&slot)) {
-                last_slots.insert(change.key(), slot);
+            match last_slots.get_mut(task_index) {
+                None => last_slots.push(slot),
+                Some(last) if get_rank(last) < get_rank(&slot) => *last = slot,
+                Some(_) => {}
+            }
+            if change.has_departed(*board) && change.content.fields.is_empty() && change.is_regular() {
+                records.push(Record { range: end - bytes.len()..end, task_index });
             }
         });
+        all_records.push(records);
     }
-    let compress_board = |(board, bytes): &(BoardId, Bytes)| {
-        let mut output = Vec::with_capacity(bytes.len());
-        visit_slots(bytes, |slot, bytes| {
-            let last = slot.change.has_departed(*board).then(|| last_slots.get(&slot.change.key())).flatten();
-            match last.is_some_and(|last| slot.change.compress(*board, last)) {
-                true => slot.write(*board, &mut output),
-                false => output.extend_from_slice(bytes),
-            }
-        });
-        output.shrink_to_fit();
-        (*board, output.into())
-    };
-    difference.iter().map(compress_board).collect()
+    (last_slots, all_records)
 }
 
 /// Calls `visit` with each slot of `bytes` and its encoding.
@@ -59,29 +109,27 @@ fn visit_slots<'a>(bytes: &'a [u8], mut visit: impl FnMut(&mut SlotDifference<'a
 }
 
 impl<'a> SlotData<'a> {
-    /// Replaces the keys and the fields of this departure from `board` by those of `last`. Returns whether they differed.
+    /// Replaces the keys and the fields of this [`Record`] on `board` by those of its last slot, which is on another board
+    /// and has the data `last`. Returns whether they differed.
     fn compress(
         &mut self,
         board: BoardId,
-        &LastSlot { rank: (key, _), board: last_board, bytes }: &LastSlot<'a>,
+        &LastSlot { rank: (key, _), board: last_board, .. }: &LastSlot<'a>,
+        last: &SlotData<'a>,
     ) -> bool {
-        if last_board == board
-            || key.board.is_none_or(|to| to == board)
-            || !self.content.fields.is_empty()
-            || !self.is_regular()
-        {
+        if key.board.is_none_or(|to| to == board) {
             return false;
         }
-        let Ok(SlotDifference { change: last, .. }) = SlotDifference::read(&mut Reader::new(bytes)) else {
-            return false;
-        };
-        let absent = last.content.without_values(last_board).absent;
+        let to_absent = |Register { name, stamp, address, .. }| AbsentField { name, stamp, address };
+        let absent = || last.content.registers(last_board).map(to_absent);
         let is_compressible = last.is_regular()
-            && absent.iter().all(|field| Some(field.address.board) == key.board)
+            && absent().all(|field| Some(field.address.board) == key.board)
             && self.is_covered_by(&last.content, last_board)
-            && (self.location() != Some(key) || self.content.absent != absent);
+            && (self.location() != Some(key) || absent().ne(self.content.absent.iter().copied()));
         if is_compressible {
-            (self.locations, self.content.absent, self.is_compressed) = (smallvec![key], absent, true);
+            (self.locations, self.is_compressed) = (smallvec![key], true);
+            self.content.absent.clear();
+            self.content.absent.extend(absent());
         }
         is_compressible
     }

@@ -1,4 +1,4 @@
-//! A board's own properties: its name, whether it is closed, and the conflicts that users have accepted.
+//! A board's own properties: its name, whether it is closed, its assignment, and the conflicts that users have accepted.
 //!
 //! They are the fields of the slot with the empty id, which clients cannot name. Entries only update that slot, and
 //! never create it, so no board shows it. The last writer wins per field, as for any item.
@@ -15,7 +15,7 @@ use super::{
     Birth, BoardState, Conflict, Content, Effect, Field, SliceOperation, Slot, StampedField, ValueRef,
     WriteTime,
 };
-use crate::Stamp;
+use crate::{BoardSet, Stamp};
 
 /// The id of the slot that holds a board's properties.
 const PROPERTIES_ID: &[u8] = b"";
@@ -26,6 +26,8 @@ const CLOSED_FIELD: &[u8] = b"closed";
 const FINGERPRINTS_PREFIX: &str = "closed items ";
 /// With a key of the module `conflicts` appended, names a field that accepts a conflict.
 const ACCEPTED_PREFIX: &str = "accepted ";
+/// With a board's id appended, names a field that says whether that is in the assignment.
+const ASSIGNED_PREFIX: &str = "assigned ";
 
 /// The hexadecimal digits of a fingerprint. The first half depends on an item's id, and the second on its values.
 const FINGERPRINT_LENGTH: usize = 12;
@@ -160,6 +162,29 @@ impl BoardState {
         self.list_updates().any(|(_, update)| update.closed == Some(true))
     }
 
+    /// The boards that this board's followers store.
+    pub fn list_assigned_boards(&self) -> BoardSet {
+        let fields =
+            self.list_properties(ASSIGNED_PREFIX).filter(|field| field.value == ValueRef::Bool(true));
+        fields.filter_map(|field| to_str(&field.name[ASSIGNED_PREFIX.len()..]).parse().ok()).collect()
+    }
+
+    /// The slice that changes [`BoardState::list_assigned_boards`].
+    pub(crate) fn build_assignment(
+        &self,
+        add: &BoardSet,
+        remove: &BoardSet,
+        stamp: Stamp,
+        wall_s: u64,
+    ) -> Vec<u8> {
+        let changes = add.iter().map(|board| (board, true)).chain(remove.iter().map(|board| (board, false)));
+        let named =
+            Vec::from_iter(changes.map(|(board, value)| (format!("{ASSIGNED_PREFIX}{board}"), value)));
+        let fields =
+            named.iter().map(|(name, value)| Field { name: name.as_bytes(), value: ValueRef::Bool(*value) });
+        build_slice(self, fields, stamp, wall_s)
+    }
+
     /// The keys of the acceptances whose value is true, each with the stamp of its write.
     pub(crate) fn list_acceptances(&self) -> impl Iterator<Item = (&str, Stamp)> {
         let fields =
@@ -206,7 +231,11 @@ impl BoardState {
     }
 
     fn list_properties(&self, prefix: &'static str) -> impl Iterator<Item = StampedField<'_>> {
-        let slot = self.slots().next().filter(|slot| slot.id_bytes() == PROPERTIES_ID);
+        // Only `PROPERTIES_ID` is below this key. The comparison decompresses nothing, so a list of all boards stays cheap.
+        let next_key = super::ItemKey { id: b"\0", ..Default::default() };
+        let first_chunk =
+            self.slots.chunks().next().filter(|chunk| chunk.compare_first_key(0, next_key).is_lt());
+        let slot = first_chunk.map(|chunk| &chunk.slots()[0].slot);
         let fields = slot.into_iter().flat_map(|slot| slot.parse().content.fields);
         fields.filter(move |field| field.name.starts_with(prefix.as_bytes()))
     }

@@ -36,6 +36,9 @@ pub fn build_repair_with_limit<'a>(
             // The keys lead from the board of the create through the forwarding records, which also list lost moves.
             let known_boards = key.birth.board().into_iter().chain(index.list_boards(key));
             let mut scope = RepairScope::new(boards, known_boards.chain(group.iter().copied()), key);
+            if index.is_ambiguous(boards, key, &scope) {
+                continue;
+            }
             scope.repeats_marks = index.repeats_marks();
             let Some(winner) = scope.find_winner() else { continue };
             let operations = scope.build_operations(winner, max_uniform_length);

@@ -195,6 +195,19 @@ pub(crate) fn build_value_restoration(
     Restoration { is_deferred: restoration.is_deferred && extent != LogExtent::Complete, ..restoration }
 }
 
+/// The slices that give the provisional `slot` on `board` the values that it lacks and `log` has. `log` has the operations on
+/// its id, with any birth. There are none if the id has several creates, since only translation tells their values apart.
+pub fn build_provisional_restoration(
+    (board, slot): (BoardId, &Slot),
+    log: &[LoggedOperation<'_>],
+) -> Vec<(BoardId, Vec<u8>)> {
+    let creates = log.iter().filter(|logged| matches!(logged.operation.effect, Effect::Create { .. }));
+    match slot.is_pending() && slot.key().birth == Birth::Unknown && creates.count() <= 1 {
+        true => restore_values(board, &slot.parse(), log, LogExtent::Partial).slices,
+        false => Vec::new(),
+    }
+}
+
 /// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and the task has
 /// another delete that release 0.4 may have expired. A repair of that release writes such a delete.
 fn find_overruled_move<'a>(

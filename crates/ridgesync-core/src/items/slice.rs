@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
 };
 use super::facts::FACTS_KIND;
 use super::value::to_str;
@@ -20,7 +20,7 @@ const HAS_EXTENSION: u8 = 64;
 const HAS_TIME: u8 = 128;
 
 /// The effect of one entry on one slot. Any combination of the members has an encoding.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SliceOperation<'a> {
     /// The item id, UTF-8.
     pub item: &'a [u8],
@@ -178,33 +178,54 @@ impl<'a> SliceOperation<'a> {
     /// Reads one operation. Only [`validate_slice`] checks text, order and canonical form.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let mut operation = Self::default();
+        operation.read_in_place(reader)?;
+        Ok(operation)
+    }
+
+    /// Overwrites every member. A loop saves the moves of this large value.
+    #[inline]
+    pub(crate) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
         let OperationHeader { head, item, birth, incarnation, stated_count, time, facts } =
             OperationHeader::read(reader)?;
-        let zero = Stamp::ZERO;
-        let read_content = |reader: &mut Reader<'a>| {
-            let created = read_stamp(reader, zero)?;
-            Ok(Content { created, fields: read_list(reader, created)?, absent: SmallVec::new() })
-        };
-        let mut effect = match head & KIND_MASK {
-            0 => Effect::Create {
-                fields: read_list(reader, zero)?,
-                counters: read_list(reader, zero)?,
-                deltas: SmallVec::new(),
-            },
-            1 => Effect::Update { fields: read_list(reader, zero)?, deltas: read_list(reader, zero)? },
-            2 => Effect::MoveOut { to: BoardId(reader.read_u64()?), content: Content::default() },
-            3 => Effect::MoveIn { content: read_content(reader)? },
-            kind @ (4 | 5) => Effect::Delete { is_supply: kind == 5 },
-            6 => {
-                let content = read_content(reader)?;
-                Effect::Repair { locations: read_list(reader, content.created)?, content }
+        (self.item, self.birth, self.incarnation) = (item, birth, incarnation);
+        (self.stated_count, self.time, self.facts) = (stated_count, time, facts);
+        let (effect, zero) = (&mut self.effect, Stamp::ZERO);
+        match head & KIND_MASK {
+            0 => {
+                *effect = Effect::Create {
+                    fields: SmallVec::new(),
+                    counters: SmallVec::new(),
+                    deltas: SmallVec::new(),
+                };
             }
+            1 => *effect = Effect::Update { fields: SmallVec::new(), deltas: SmallVec::new() },
+            2 => *effect = Effect::MoveOut { to: BoardId(reader.read_u64()?), content: Content::default() },
+            3 => *effect = Effect::MoveIn { content: Content::default() },
+            kind @ (4 | 5) => *effect = Effect::Delete { is_supply: kind == 5 },
+            6 => *effect = Effect::Repair { content: Content::default(), locations: SmallVec::new() },
             _ => return Err(DecodeError::Malformed("operation has an unknown kind")),
+        }
+        let read_content = |reader: &mut Reader<'a>, content: &mut Content<'a>| {
+            content.created = read_stamp(reader, zero)?;
+            read_list_into(reader, content.created, &mut content.fields)
         };
+        match effect {
+            Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
+                read_list_into(reader, zero, fields)?;
+                read_list_into(reader, zero, amounts)?;
+            }
+            Effect::MoveIn { content } => read_content(reader, content)?,
+            Effect::Repair { content, locations } => {
+                read_content(reader, content)?;
+                read_list_into(reader, content.created, locations)?;
+            }
+            Effect::MoveOut { .. } | Effect::Delete { .. } => {}
+        }
         if head & HAS_EXTENSION != 0 {
             let base = effect.get_base_address();
-            match &mut effect {
-                Effect::Create { deltas, .. } => *deltas = read_list(reader, zero)?,
+            match effect {
+                Effect::Create { deltas, .. } => read_list_into(reader, zero, deltas)?,
                 Effect::MoveOut { content, .. }
                 | Effect::MoveIn { content }
                 | Effect::Repair { content, .. } => {
@@ -213,7 +234,16 @@ impl<'a> SliceOperation<'a> {
                 Effect::Update { .. } | Effect::Delete { .. } => {}
             }
         }
-        Ok(Self { item, birth, incarnation, stated_count, time, facts, effect })
+        Ok(())
+    }
+
+    /// Calls `visit` with each operation of [`parse_slice`]. It is faster, since it moves none.
+    #[inline]
+    pub(crate) fn visit_slice(slice: &'a [u8], mut visit: impl FnMut(&Self)) {
+        let (mut reader, mut operation) = (Reader::new(slice), Self::default());
+        while !reader.is_empty() && operation.read_in_place(&mut reader).is_ok() {
+            visit(&operation);
+        }
     }
 
     /// Checks text, limits and order.
@@ -312,9 +342,9 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     let mut reader = Reader::new(slice);
     let mut canonical = Vec::with_capacity(slice.len());
     // Not an empty slice: memcmp on its dangling pointer takes a slow masked load with AVX-512.
-    let mut previous_key = None;
+    let (mut previous_key, mut operation) = (None, SliceOperation::default());
     while !reader.is_empty() {
-        let operation = SliceOperation::read(&mut reader)?;
+        operation.read_in_place(&mut reader)?;
         if !operation.is_valid() || previous_key.replace(operation.key()) >= Some(operation.key()) {
             return Err(DecodeError::Malformed(
                 "slice has an invalid id, name or value, or is not ascending",
@@ -323,6 +353,14 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
         operation.write(&mut canonical);
     }
     if canonical == slice { Ok(()) } else { Err(DecodeError::Malformed("slice is not in canonical form")) }
+}
+
+impl Default for Effect<'_> {
+    /// The variant without lists.
+    #[inline]
+    fn default() -> Self {
+        Self::Delete { is_supply: false }
+    }
 }
 
 impl<'a> Effect<'a> {

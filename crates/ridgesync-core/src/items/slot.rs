@@ -268,7 +268,9 @@ impl<'a> SlotData<'a> {
     /// The stamp of the winning key, if that is a move to `board`, which holds this slot.
     #[inline]
     pub fn find_winning_move(&self, board: BoardId) -> Option<Stamp> {
-        let stamp = self.location().filter(|key| key.board == Some(board))?.stamp;
+        let is_move =
+            |key: &Location| key.board == Some(board) && key.stamp != super::SUBSTITUTE_CREATE_STAMP;
+        let stamp = self.location().filter(is_move)?.stamp;
         // A task that moves in the transaction of its create has that create on its destination.
         (stamp != self.content.created || self.birth.board().is_some_and(|first| first != board))
             .then_some(stamp)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 
+use super::chunk::{Chunk, KeyedSlot, SlotFilter};
 use super::{ItemKey, Slot};
 
 /// A write after a clone copies one chunk of at most this many pointers, and the list of chunks.
@@ -15,29 +16,9 @@ const MAX_CHUNK_LENGTH: usize = 128;
 /// A general persistent map would store each id a second time as its key, in half-empty nodes.
 #[derive(Clone, Default)]
 pub(super) struct SlotList {
-    chunks: Arc<Vec<Arc<Vec<KeyedSlot>>>>,
+    chunks: Arc<Vec<Arc<Chunk>>>,
     length: usize,
     byte_count: u64,
-}
-
-/// A slot with the first bytes of its id, so that a search seldom follows a pointer into cold memory.
-#[derive(Clone)]
-struct KeyedSlot {
-    prefix: u64,
-    slot: Slot,
-}
-
-impl KeyedSlot {
-    /// Compares this slot's key with `key`, whose id has `prefix`.
-    #[inline]
-    fn compare_key(&self, prefix: u64, key: ItemKey<'_>) -> Ordering {
-        let compare_ids = || self.slot.id_bytes().cmp(key.id);
-        self.prefix.cmp(&prefix).then_with(compare_ids).then_with(|| self.slot.key().birth.cmp(&key.birth))
-    }
-
-    fn new(slot: Slot) -> Self {
-        Self { prefix: extract_prefix(slot.id_bytes()), slot }
-    }
 }
 
 /// The first 8 bytes of `id`, padded with zeros. A smaller prefix implies a smaller id.
@@ -60,24 +41,36 @@ pub(super) struct Position {
 /// The end of a [`SlotList`]: a part of one chunk, and the chunks after it.
 struct Remainder<'a> {
     slots: &'a [KeyedSlot],
-    chunks: &'a [Arc<Vec<KeyedSlot>>],
+    chunks: &'a [Arc<Chunk>],
 }
 
 impl<'a> Remainder<'a> {
     fn peek(&self) -> Option<&'a KeyedSlot> {
-        self.slots.first().or_else(|| self.chunks.first()?.first())
+        self.slots.first().or_else(|| self.chunks.first()?.slots().first())
     }
 
     /// Removes the slot that [`Remainder::peek`] has returned.
     fn pop(&mut self) -> &'a Slot {
         if self.slots.is_empty() {
-            (self.slots, self.chunks) = (&self.chunks[0], &self.chunks[1..]);
+            (self.slots, self.chunks) = (self.chunks[0].slots(), &self.chunks[1..]);
         }
         &self.slots.split_off_first().expect("no chunk is empty").slot
     }
 }
 
 impl SlotList {
+    pub fn from_chunks(chunks: Vec<Arc<Chunk>>) -> Self {
+        Self {
+            length: chunks.iter().map(|chunk| chunk.count_slots()).sum(),
+            byte_count: chunks.iter().map(|chunk| chunk.count_bytes()).sum(),
+            chunks: Arc::new(chunks),
+        }
+    }
+
+    pub fn chunks(&self) -> impl Iterator<Item = &Arc<Chunk>> {
+        self.chunks.iter()
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }
@@ -92,8 +85,8 @@ impl SlotList {
         let prefix = extract_prefix(key.id);
         let compare = |other: &KeyedSlot| other.compare_key(prefix, key);
         let later_chunks = self.chunks.get(1..).unwrap_or_default();
-        let chunk_index = later_chunks.partition_point(|chunk| compare(&chunk[0]).is_le());
-        let chunk = self.chunks.get(chunk_index).map_or(&[][..], |chunk| chunk);
+        let chunk_index = later_chunks.partition_point(|chunk| chunk.compare_first_key(prefix, key).is_le());
+        let chunk = self.chunks.get(chunk_index).map_or(&[][..], |chunk| chunk.slots());
         let result = chunk.binary_search_by(compare);
         Position {
             chunk_index,
@@ -104,17 +97,18 @@ impl SlotList {
 
     #[inline]
     pub fn get(&self, position: Position) -> Option<&Slot> {
-        position.is_occupied.then(|| &self.chunks[position.chunk_index][position.slot_index].slot)
+        position.is_occupied.then(|| &self.chunks[position.chunk_index].slots()[position.slot_index].slot)
     }
 
     /// Whether a slot beside `position`, which [`SlotList::find`] returned for a key with `id`, has the same id.
     #[inline]
     pub fn has_neighbor_with_id(&self, position: Position, id: &[u8]) -> bool {
         let Position { chunk_index, slot_index, is_occupied } = position;
-        let Some(chunk) = self.chunks.get(chunk_index) else { return false };
-        let previous = chunk[..slot_index].last().or_else(|| self.chunks[..chunk_index].last()?.last());
+        let Some(chunk) = self.chunks.get(chunk_index).map(|chunk| chunk.slots()) else { return false };
+        let previous =
+            chunk[..slot_index].last().or_else(|| self.chunks[..chunk_index].last()?.slots().last());
         let next = chunk.get(slot_index + usize::from(is_occupied));
-        let next = next.or_else(|| self.chunks.get(chunk_index + 1)?.first());
+        let next = next.or_else(|| self.chunks.get(chunk_index + 1)?.slots().first());
         let prefix = extract_prefix(id);
         previous.into_iter().chain(next).any(|other| other.prefix == prefix && other.slot.id_bytes() == id)
     }
@@ -126,7 +120,7 @@ impl SlotList {
             return self.push(slot);
         }
         let chunks = Arc::make_mut(&mut self.chunks);
-        let chunk = Arc::make_mut(&mut chunks[position.chunk_index]);
+        let chunk = Chunk::make_slots_mut(&mut chunks[position.chunk_index]);
         self.byte_count += slot.as_bytes().len() as u64;
         if position.is_occupied {
             let replaced = std::mem::replace(&mut chunk[position.slot_index].slot, slot);
@@ -141,7 +135,7 @@ impl SlotList {
         if chunk.len() > MAX_CHUNK_LENGTH {
             let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
             chunk.shrink_to_fit();
-            chunks.insert(position.chunk_index + 1, Arc::new(upper_half));
+            chunks.insert(position.chunk_index + 1, Arc::new(Chunk::new(upper_half)));
         }
     }
 
@@ -149,19 +143,33 @@ impl SlotList {
     pub fn push(&mut self, slot: Slot) {
         self.byte_count += slot.as_bytes().len() as u64;
         let chunks = Arc::make_mut(&mut self.chunks);
-        match chunks.last_mut().filter(|chunk| chunk.len() < MAX_CHUNK_LENGTH) {
-            Some(chunk) => Arc::make_mut(chunk).push(KeyedSlot::new(slot)),
-            None => chunks.push(Arc::new(vec![KeyedSlot::new(slot)])),
+        match chunks.last_mut().filter(|chunk| chunk.count_slots() < MAX_CHUNK_LENGTH) {
+            Some(chunk) => Chunk::make_slots_mut(chunk).push(KeyedSlot::new(slot)),
+            None => chunks.push(Arc::new(Chunk::new(vec![KeyedSlot::new(slot)]))),
         }
         self.length += 1;
     }
 
     pub fn last(&self) -> Option<&Slot> {
-        Some(&self.chunks.last()?.last()?.slot)
+        Some(&self.chunks.last()?.slots().last()?.slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Slot> + Clone {
-        self.chunks.iter().flat_map(|chunk| chunk.iter()).map(|keyed| &keyed.slot)
+        self.chunks.iter().flat_map(|chunk| chunk.slots()).map(|keyed| &keyed.slot)
+    }
+
+    /// See [`Chunk::scan_slots`].
+    pub fn scan_slots(&self, mut visit: impl FnMut(&Slot)) {
+        self.chunks.iter().for_each(|chunk| chunk.scan_slots(&mut visit));
+    }
+
+    /// The slots that match `filter`. It decompresses only the chunks that have one.
+    pub fn iter_matches(&self, filter: SlotFilter) -> impl Iterator<Item = &Slot> {
+        let chunks = self.chunks.iter().filter(move |chunk| chunk.may_match(filter));
+        chunks
+            .flat_map(|chunk| chunk.slots())
+            .map(|keyed| &keyed.slot)
+            .filter(move |slot| filter.matches(slot))
     }
 
     /// The slots whose id is at least `start`.
@@ -169,7 +177,7 @@ impl SlotList {
         let position = self.find(ItemKey { id: start, ..ItemKey::default() });
         self.chunks[position.chunk_index..]
             .iter()
-            .flat_map(|chunk| chunk.iter())
+            .flat_map(|chunk| chunk.slots())
             .skip(position.slot_index)
             .map(|keyed| &keyed.slot)
     }
@@ -180,9 +188,9 @@ impl SlotList {
             return self.clone();
         }
         let (mut shared, mut equal_count) = (self.clone(), 0);
-        let mut others = other.chunks.iter().flat_map(|chunk| chunk.iter()).peekable();
+        let mut others = other.chunks.iter().flat_map(|chunk| chunk.slots()).peekable();
         for (chunk_index, chunk) in self.chunks.iter().enumerate() {
-            for (slot_index, KeyedSlot { prefix, slot }) in chunk.iter().enumerate() {
+            for (slot_index, KeyedSlot { prefix, slot }) in chunk.slots().iter().enumerate() {
                 let is_same = |other: &&KeyedSlot| other.slot.is_same_allocation(slot);
                 let is_lower = |other: &KeyedSlot| other.compare_key(*prefix, slot.key()).is_lt();
                 while others.next_if(|other| !is_same(other) && is_lower(other)).is_some() {}
@@ -197,14 +205,21 @@ impl SlotList {
         if equal_count == self.length.max(other.length) { other.clone() } else { shared }
     }
 
-    /// Calls `visit` with each slot that `earlier` lacks or has in another allocation.
-    pub fn visit_changed_slots<'a>(&'a self, earlier: &Self, mut visit: impl FnMut(&'a Slot)) {
-        let shared: HashSet<_> = earlier.chunks.iter().map(Arc::as_ptr).collect();
-        for chunk in self.chunks.iter().filter(|chunk| !shared.contains(&Arc::as_ptr(chunk))) {
+    /// Calls `visit` with each slot that `earlier` lacks or has in another allocation, in the chunks that may match `filter`.
+    pub fn visit_changed_slots<'a>(
+        &'a self,
+        earlier: &Self,
+        filter: Option<SlotFilter>,
+        mut visit: impl FnMut(&'a Slot),
+    ) {
+        let shared: HashSet<_> = earlier.chunks.iter().map(|chunk| chunk.get_address()).collect();
+        let changed = self.chunks.iter().filter(|chunk| !shared.contains(&chunk.get_address()));
+        for chunk in changed.filter(|chunk| filter.is_none_or(|filter| chunk.may_match(filter))) {
+            let chunk = chunk.slots();
             let position = earlier.find(chunk[0].slot.key());
-            let others = earlier.chunks[position.chunk_index..].iter().flat_map(|chunk| chunk.iter());
+            let others = earlier.chunks[position.chunk_index..].iter().flat_map(|chunk| chunk.slots());
             let mut others = others.skip(position.slot_index).peekable();
-            for KeyedSlot { prefix, slot } in chunk.iter() {
+            for KeyedSlot { prefix, slot } in chunk {
                 let is_same = |other: &&KeyedSlot| other.slot.is_same_allocation(slot);
                 let is_replaced =
                     |other: &&KeyedSlot| !is_same(other) && other.compare_key(*prefix, slot.key()).is_le();
@@ -223,7 +238,7 @@ impl SlotList {
             loop {
                 if left.slots.is_empty() && right.slots.is_empty() {
                     let pairs = left.chunks.iter().zip(right.chunks);
-                    let shared_count = pairs.take_while(|(left, right)| Arc::ptr_eq(left, right)).count();
+                    let shared_count = pairs.take_while(|(left, right)| left.is_same(right)).count();
                     (left.chunks, right.chunks) =
                         (&left.chunks[shared_count..], &right.chunks[shared_count..]);
                 }
@@ -242,7 +257,11 @@ impl SlotList {
         })
     }
 
+    /// Whether both have the same chunks, in either form.
     pub fn is_same_allocation(&self, other: &Self) -> bool {
+        let has_same_chunks =
+            || self.chunks.iter().zip(other.chunks.iter()).all(|(own, other)| own.is_same(other));
         Arc::ptr_eq(&self.chunks, &other.chunks)
+            || ((self.length, self.byte_count) == (other.length, other.byte_count) && has_same_chunks())
     }
 }

@@ -1,14 +1,13 @@
 //! Finds the slots of a task on all boards of a device, and the tasks that those boards show inconsistently.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 
 use foldhash::HashMap;
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
+use super::key_hashes::{HashIndex, IndexScope};
 use super::repair_scope::RepairScope;
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
@@ -24,10 +23,12 @@ pub struct TaskIndex {
     stores_every_board: bool,
     /// The boards as of the last update.
     boards: BoardMap,
-    /// Whether `entries` lacks the slots of `boards`.
+    /// Whether `initial_entries` lacks the slots of `boards`.
     needs_build: bool,
     /// See [`TaskIndex::repeats_marks`].
     repeats_marks: bool,
+    /// The slots that the boards had before the first update. One stays listed as long as its board, which costs only a search.
+    initial_entries: HashIndex,
     entries: HashTable<IndexEntry>,
     board_ids: Vec<BoardId>,
     board_indices: HashMap<BoardId, u32>,
@@ -90,7 +91,7 @@ impl TaskIndex {
         let earlier = std::mem::replace(&mut self.boards, boards.clone());
         self.repeats_marks = self.stores_every_board && earlier.is_empty() && !self.needs_build;
         if std::mem::take(&mut self.needs_build) {
-            self.insert_changed_slots(&BoardMap::new(), &earlier, |_| ());
+            self.build_initial_entries(&earlier);
         }
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
@@ -105,6 +106,35 @@ impl TaskIndex {
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
         inconsistencies.operations.sort_by(|left, right| get_target(left).cmp(&get_target(right)));
         inconsistencies
+    }
+
+    /// Indexes `boards` by the hashes that their chunks have stored.
+    fn build_initial_entries(&mut self, boards: &BoardMap) {
+        let stores_every_board = self.stores_every_board;
+        let (mut listed, mut entry_count) = (Vec::new(), 0);
+        for (&board, state) in boards {
+            let (scope, earlier_count) = (IndexScope { board, stores_every_board }, entry_count);
+            state.slots.chunks().for_each(|chunk| chunk.visit_key_hashes(scope, |_| entry_count += 1));
+            if entry_count > earlier_count || !stores_every_board {
+                listed.push((scope, state, self.insert_board(board)));
+            }
+        }
+        self.initial_entries = HashIndex::new(entry_count, |visit| {
+            for &(scope, state, board_index) in &listed {
+                state
+                    .slots
+                    .chunks()
+                    .for_each(|chunk| chunk.visit_key_hashes(scope, |hash| visit(hash, board_index)));
+            }
+        });
+    }
+
+    /// Returns the index of `board` in `board_ids`.
+    fn insert_board(&mut self, board: BoardId) -> u32 {
+        *self.board_indices.entry(board).or_insert_with(|| {
+            self.board_ids.push(board);
+            self.board_ids.len() as u32 - 1
+        })
     }
 
     /// Indexes the slots that differ between `earlier` and `boards`, and visits those that another board can have.
@@ -132,10 +162,7 @@ impl TaskIndex {
             if self.stores_every_board && earlier.is_empty() && !has_open_slot() {
                 continue;
             }
-            let board_index = *self.board_indices.entry(board).or_insert_with(|| {
-                self.board_ids.push(board);
-                self.board_ids.len() as u32 - 1
-            });
+            let board_index = self.insert_board(board);
             state.visit_changed_slots(old_state, |slot| {
                 if let Some(hash) = self.insert_slot((board, board_index), slot) {
                     visit((hash, board, slot));
@@ -144,6 +171,7 @@ impl TaskIndex {
         }
         if !removed.is_empty() {
             self.entries.retain(|entry| !removed.contains(&{ entry.board_index }));
+            self.initial_entries.remove_boards(|board_index| removed.contains(&board_index));
         }
     }
 
@@ -172,11 +200,14 @@ impl TaskIndex {
             .chain([board]);
         let changed_slots = changes.iter().map(|&(_, board, slot)| (board, slot));
         let scope = RepairScope::with_known_slots(boards, start_boards, key, changed_slots);
-        let slot_count = inconsistencies.slots.len();
+        let (slot_count, mut withheld_links) = (inconsistencies.slots.len(), BTreeSet::new());
         if key.birth == Birth::Unknown {
             // Items of unknown birth on two boards may be different items, so each due slot is followed by itself.
             for &(board, _) in scope.slots().iter().filter(|(_, slot)| slot.is_due) {
-                if RepairScope::new(boards, [board].into_iter(), key).is_inconsistent() {
+                let linked = RepairScope::new(boards, [board].into_iter(), key);
+                if self.is_ambiguous(boards, key, &linked) {
+                    withheld_links.extend(linked.slots().iter().map(|(other, _)| (board, *other)));
+                } else if linked.is_inconsistent() {
                     inconsistencies
                         .slots
                         .extend(boards[&board].get_slot_by_key(key).map(|slot| (board, slot.clone())));
@@ -185,10 +216,29 @@ impl TaskIndex {
         } else if scope.is_inconsistent() || (self.repeats_marks && scope.may_have_unlogged_marks()) {
             inconsistencies.slots.push((board, slot.clone()));
         }
-        if inconsistencies.slots.len() == slot_count && !self.stores_every_board {
-            let copies = UnjoinedCopies::new(scope.slots());
+        if inconsistencies.slots.len() == slot_count
+            && !(self.stores_every_board && withheld_links.is_empty())
+        {
+            let copies = UnjoinedCopies::new(scope.slots(), withheld_links);
             inconsistencies.operations.extend(copies.build_operations());
         }
+    }
+
+    /// Whether the `linked` slots of `key` may belong to several tasks, so that they get no repair.
+    pub(super) fn is_ambiguous<'a>(
+        &self,
+        boards: &'a BoardMap,
+        key: ItemKey<'a>,
+        linked: &RepairScope<'a>,
+    ) -> bool {
+        linked.is_ambiguous(|| {
+            // An archive's index lacks the forwarding records. Its slots are provisional only while it cannot translate.
+            if self.stores_every_board {
+                return RepairScope::new(boards, boards.keys().copied(), key);
+            }
+            let linked_boards = linked.slots().iter().map(|(board, _)| *board);
+            RepairScope::new(boards, linked_boards.chain(self.list_boards_by_hash(key.compute_hash())), key)
+        })
     }
 
     /// Whether the last update was the first of an upgraded archive. Release 0.4 saved marks that no repair has under that winner,
@@ -199,7 +249,7 @@ impl TaskIndex {
 
     /// The boards that may have a slot of the task `key`, besides those that its location keys lead to.
     pub(super) fn list_boards(&self, key: ItemKey<'_>) -> impl Iterator<Item = BoardId> {
-        let hash = key.birth.board().map(|_| hash_key(key));
+        let hash = key.birth.board().map(|_| key.compute_hash());
         hash.into_iter().flat_map(|hash| self.list_boards_by_hash(hash))
     }
 
@@ -207,34 +257,24 @@ impl TaskIndex {
     fn list_boards_by_hash(&self, hash: u64) -> SmallVec<[BoardId; 8]> {
         let entries = self.entries.iter_hash(hash).filter(|entry| { entry.hash } == hash);
         let mut indices: SmallVec<[u32; 8]> = entries.map(|entry| entry.board_index).collect();
+        indices.extend(self.initial_entries.list_board_indexes(hash));
         indices.sort_unstable();
+        indices.dedup();
         indices.into_iter().map(|index| self.board_ids[index as usize]).collect()
     }
 
     /// Returns the hash of the key of `slot`, unless no other board can have the item.
     fn insert_slot(&mut self, (board, board_index): (BoardId, u32), slot: &Slot) -> Option<u64> {
-        let key = slot.key();
-        let is_unmoved = || match key.birth {
-            Birth::Task { board: birth_board, .. } => birth_board == board && slot.tallies().slice_count == 1,
-            Birth::Supply { .. } => true,
-            // An archive lists only open slots, so it saves the parse.
-            Birth::Unknown if self.stores_every_board => false,
-            Birth::Unknown => {
-                let data = slot.parse();
-                !data.counters.is_empty() || (data.locations.len() == 1 && data.has_create(board))
-            }
-        };
-        let is_open = slot.is_due() || slot.is_pending();
-        if !is_open && slot.is_located() && is_unmoved() {
+        let scope = IndexScope { board, stores_every_board: self.stores_every_board };
+        if !scope.needs_check(slot) {
             return None;
         }
-        let hash = hash_key(key);
+        let hash = slot.key().compute_hash();
         let entry = IndexEntry { hash, board_index };
-        if is_open
-            || !(self.stores_every_board || matches!(key.birth, Birth::Supply { .. }))
-            || slot.has_deleted_values()
-        {
-            self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
+        if scope.lists_slot(slot) {
+            if self.initial_entries.list_board_indexes(hash).all(|other| other != board_index) {
+                self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
+            }
         } else if let Ok(found) = self.entries.find_entry(hash, |other| *other == entry) {
             found.remove();
         }
@@ -245,8 +285,4 @@ impl TaskIndex {
 /// The key and the board of an encoded operation.
 fn get_target((board, operation): &(BoardId, Vec<u8>)) -> (Option<ItemKey<'_>>, BoardId) {
     (parse_slice(operation).next().map(|operation| operation.key()), *board)
-}
-
-fn hash_key(key: ItemKey<'_>) -> u64 {
-    FixedState::default().hash_one(key)
 }

@@ -3,10 +3,13 @@
 //! Slots without a birth may be one task or several. The slots of a task with a birth stay apart while its winning key
 //! names a board that the device does not store.
 
+use std::collections::BTreeSet;
+
 use smallvec::SmallVec;
 
+use super::minimum_versions::Minimum;
 use super::repair_scope::list_linked_boards;
-use super::reserved_names::MERGED_FIELD;
+use super::reserved_names::{MERGED_FIELD, Target};
 use super::{Birth, Content, SlotData, StampedField, ValueRef};
 use crate::{BoardId, Stamp};
 
@@ -15,10 +18,12 @@ pub(super) struct UnjoinedCopies<'s, 'a> {
     slots: &'s [(BoardId, SlotData<'a>)],
     /// For each slot without a birth, the board of the create from which location keys lead to it, if that is known.
     origins: SmallVec<[Option<BoardId>; 8]>,
+    /// The board of each due slot whose repair is withheld, with each board that the repair would have joined.
+    withheld_links: BTreeSet<(BoardId, BoardId)>,
 }
 
 impl<'s, 'a> UnjoinedCopies<'s, 'a> {
-    pub fn new(slots: &'s [(BoardId, SlotData<'a>)]) -> Self {
+    pub fn new(slots: &'s [(BoardId, SlotData<'a>)], withheld_links: BTreeSet<(BoardId, BoardId)>) -> Self {
         let mut origins: SmallVec<[_; 8]> = slots.iter().map(|_| None).collect();
         for (origin, _) in
             slots.iter().filter(|(board, slot)| slot.birth == Birth::Unknown && slot.has_create(*board))
@@ -32,7 +37,7 @@ impl<'s, 'a> UnjoinedCopies<'s, 'a> {
                 }
             }
         }
-        Self { slots, origins }
+        Self { slots, origins, withheld_links }
     }
 
     /// For each copy that needs one, its board and the encoded operation that adds minimum versions.
@@ -44,10 +49,35 @@ impl<'s, 'a> UnjoinedCopies<'s, 'a> {
             .filter(|(_, (board, slot))| slot.is_located(*board) && slot.counters.is_empty());
         copies.filter_map(move |(index, (board, slot))| {
             let others = self.slots.iter().enumerate().filter(|&(other_index, _)| other_index != index);
-            let related = others.filter(|&(other_index, _)| !self.are_unrelated(index, other_index));
-            let missing: Vec<_> = related.flat_map(|(_, other)| slot.list_missing_minimums(other)).collect();
+            let mut missing = Vec::new();
+            for (other_index, other) in others {
+                if !self.are_unrelated(index, other_index) {
+                    missing.extend(slot.list_missing_minimums(other));
+                } else if self.withheld_links.contains(&(other.0, *board)) {
+                    let minimums = slot.list_missing_minimums(other);
+                    missing
+                        .extend(minimums.filter(|minimum| self.may_apply_to_copy(*minimum, &other.1, slot)));
+                }
+            }
             (!missing.is_empty()).then(|| (*board, slot.encode_minimums(missing)))
         })
+    }
+
+    /// Whether `minimum` may stem from an operation on `copy`, whose task has passed the slot `source` of another create.
+    fn may_apply_to_copy(&self, minimum: Minimum<'_>, source: &SlotData<'_>, copy: &SlotData<'_>) -> bool {
+        // Concurrent creates on one board are one task.
+        let may_share_birth = source.has_create(minimum.source) && source.incarnation == copy.incarnation;
+        may_share_birth
+            || match minimum.target {
+                Target::Field(_) => {
+                    minimum.stamp > source.content.created && source.incarnation <= copy.incarnation
+                }
+                // The slot on a stored winning board tells whose move has won.
+                Target::Location => {
+                    let winner = source.location().and_then(|key| key.board);
+                    self.slots.iter().all(|(board, _)| Some(*board) != winner)
+                }
+            }
     }
 
     /// Whether the copy at `index` and the slot at `other_index` are known to come from different creates.

@@ -2,9 +2,12 @@
 
 use std::fmt;
 
-use serde::de::{self, Deserialize, Deserializer, Visitor};
+use serde::de::value::MapAccessDeserializer;
+use serde::de::{self, Deserialize, Deserializer, MapAccess, Visitor};
 
-/// The value of a field: a JSON scalar other than `null`.
+use super::BlobReference;
+
+/// The value of a field: a JSON scalar other than `null`, or the reference to an attachment.
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
 #[serde(untagged)]
 pub enum Value {
@@ -18,6 +21,8 @@ pub enum Value {
     Float(f64),
     /// A string.
     Text(String),
+    /// An attachment.
+    Blob(BlobReference),
 }
 
 /// A borrowed field value, or the tombstone of a removed field. Among equal stamps the greater value wins.
@@ -33,7 +38,7 @@ pub enum ValueRef<'a> {
     UInt(u64),
     /// The bits of a finite `f64`.
     Float(u64),
-    /// UTF-8.
+    /// UTF-8, or what [`BlobReference::from_value`] reads.
     Text(&'a [u8]),
 }
 
@@ -57,6 +62,7 @@ impl Value {
             Self::UInt(value) => i64::try_from(*value).map_or(ValueRef::UInt(*value), ValueRef::Int),
             Self::Float(value) => ValueRef::Float(value.to_bits()),
             Self::Text(text) => ValueRef::Text(text.as_bytes()),
+            Self::Blob(reference) => ValueRef::Text(reference.as_bytes()),
         }
     }
 }
@@ -70,7 +76,9 @@ impl ValueRef<'_> {
             Self::Int(value) => Value::Int(value),
             Self::UInt(value) => Value::UInt(value),
             Self::Float(bits) => Value::Float(f64::from_bits(bits)),
-            Self::Text(text) => Value::Text(to_str(text).to_owned()),
+            Self::Text(text) => {
+                BlobReference::from_value(self).map_or_else(|| to_str(text).into(), Value::Blob)
+            }
         })
     }
 }
@@ -78,6 +86,12 @@ impl ValueRef<'_> {
 /// Converts text from a slice or a slot, which was validated when it entered the process.
 pub(super) fn to_str(bytes: &[u8]) -> &str {
     str::from_utf8(bytes).unwrap_or("\u{fffd}")
+}
+
+impl From<BlobReference> for Value {
+    fn from(reference: BlobReference) -> Self {
+        Self::Blob(reference)
+    }
 }
 
 impl From<bool> for Value {
@@ -118,7 +132,7 @@ impl<'de> Deserialize<'de> for Value {
 
 struct ValueVisitor;
 
-impl Visitor<'_> for ValueVisitor {
+impl<'de> Visitor<'de> for ValueVisitor {
     type Value = Value;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -143,5 +157,13 @@ impl Visitor<'_> for ValueVisitor {
 
     fn visit_str<E: de::Error>(self, text: &str) -> Result<Value, E> {
         Ok(text.into())
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Value, A::Error> {
+        BlobReference::deserialize(MapAccessDeserializer::new(map)).map(Value::Blob).map_err(|error| {
+            de::Error::custom(format_args!(
+                r#"expected a field value: a string, a number or a boolean, or {{"blob":HASH,"size":N}} for an attachment: {error}"#
+            ))
+        })
     }
 }

@@ -62,19 +62,25 @@ impl SliceOperation<'_> {
         | Effect::MoveIn { content, .. }
         | Effect::Repair { content, .. } = &mut self.effect
         {
-            // The minimum version of a location does not name the later key that it derives from. A device that still knows of one
-            // writes it again.
-            content.absent.retain(|field| {
-                Target::parse(field.name) != Some(Target::Location)
-                    || void_stamps.iter().all(|stamp| stamp.successor() < field.stamp)
-            });
-            content.remove_void_versions(board, is_void);
+            content.remove_void_versions(board, void_stamps, is_void);
         }
     }
 }
 
 impl Content<'_> {
-    fn remove_void_versions(&mut self, board: BoardId, is_void: impl Fn(Stamp) -> bool) {
+    /// Removes the versions on `board` whose stamps satisfy `is_void`, and the minimum versions that `void_stamps` can have caused.
+    pub(super) fn remove_void_versions(
+        &mut self,
+        board: BoardId,
+        void_stamps: &[Stamp],
+        is_void: impl Fn(Stamp) -> bool,
+    ) {
+        // The minimum version of a location does not name the later key that it derives from. A device that still knows of one
+        // writes it again.
+        self.absent.retain(|field| {
+            Target::parse(field.name) != Some(Target::Location)
+                || void_stamps.iter().all(|stamp| stamp.successor() < field.stamp)
+        });
         let registers = Vec::from_iter(self.registers(board));
         self.fields.clear();
         self.absent.clear();

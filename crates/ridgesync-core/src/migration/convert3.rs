@@ -335,6 +335,8 @@ impl From<store3::JoinRequest> for JoinRequest {
             boards: boards.clone(),
             hop_count: stored.hop_count,
             snapshot_boards: boards,
+            joining_boards: BoardSet::default(),
+            wait_s: 0,
         }
     }
 }

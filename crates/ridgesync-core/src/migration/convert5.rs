@@ -370,7 +370,15 @@ impl From<store5::Neighborhood> for Neighborhood {
 impl From<store5::JoinRequest> for JoinRequest {
     fn from(stored: store5::JoinRequest) -> Self {
         let store5::JoinRequest { device, version, boards, hop_count, snapshot_boards } = stored;
-        Self { device, version: Stamp::from_bits(version), boards, hop_count, snapshot_boards }
+        Self {
+            device,
+            version: Stamp::from_bits(version),
+            boards,
+            hop_count,
+            snapshot_boards,
+            joining_boards: Default::default(),
+            wait_s: 0,
+        }
     }
 }
 

@@ -9,6 +9,7 @@ use crate::alerts::{
 };
 use crate::entry::RequestHash;
 use crate::error::check_limit;
+use crate::items::select_repeated_part;
 use crate::store::{Store, StoreError};
 use crate::types::serialization::compute_hash;
 use crate::{
@@ -47,7 +48,8 @@ impl<S: Store> Replica<S> {
         let (device, request_hash) =
             (self.staging.state.device(), request_id.map(|id| RequestHash::new(id).0));
         // A retry on a restored disk gets the first id, also if the first alert has not returned yet.
-        let nonce = request_id.map(|request_id| compute_hash(&(request_id, &boards, text)));
+        let nonce = request_id
+            .map(|request_id| compute_hash(&(request_id, &boards, select_repeated_part(text.as_bytes()))));
         let id = AlertId::new(device, nonce.unwrap_or_else(|| self.staging.author.draw_random()));
         let (state, log, scope) =
             (&self.staging.state, self.staging.state.alerts(), self.staging.state.get_listed_alert_scope());

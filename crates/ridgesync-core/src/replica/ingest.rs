@@ -2,6 +2,7 @@
 
 use super::Replica;
 use super::alerts::ingest_alerts;
+use super::bundles::{apply_bundle_snapshots, record_archive_bundle};
 use super::duplicates::learn_duplicates;
 use super::log::{forget_entries, store_entries, sum_foreign_bytes};
 use super::names::{learn_labels, learn_names};
@@ -23,7 +24,7 @@ use super::tasks::transfers::stage_transfer_piece;
 use super::tasks::write_offs::apply_write_offs;
 use crate::state::{
     ArchiveTime, CustodyEvent, DirectoryEvent, FreshnessEvent, JoinRequest, LogEvent, NoticeEvent,
-    RelayEvent, RemoteEvent, ReplacementEvent, RetentionEvent, TransferEvent,
+    RelayEvent, RemoteEvent, ReplacementEvent, RetentionEvent, SnapshotEvent, TransferEvent,
 };
 use crate::store::{Store, StoreError, Table};
 use crate::{Cut, Delivery, DotSet, Entry, SignedNotice, Time};
@@ -110,6 +111,12 @@ fn ingest_delivery(
         Delivery::PeerStores(dots) => learn_forwarded(staging, &dots),
         Delivery::StoredUpstream(dots) => staging.record(CustodyEvent::StoredUpstream(dots)),
         Delivery::Snapshots(origin, pieces, options) => stage_snapshots(staging, origin, pieces, options),
+        Delivery::ArchiveBundle(archive, time_s) => {
+            record_archive_bundle(staging, archive, time_s.min(wall_s))
+        }
+        Delivery::BundleSnapshots(origin, pieces, options) => {
+            apply_bundle_snapshots(staging, origin, pieces, options)
+        }
         Delivery::Stale(cut) if cut.is_subset(&state.replacements().get_min_cut().union(state.visible())) => {
             Ok(())
         }
@@ -118,14 +125,18 @@ fn ingest_delivery(
             added if added.dots.is_empty() || state.role().is_archive() => Ok(()),
             added => staging.record(RemoteEvent::ForeignWritesLearned(added)),
         },
-        Delivery::SnapshotRejected(dots) => {
-            staging.state.record_rejected_snapshot(dots);
-            Ok(())
-        }
+        Delivery::SnapshotRejected(dots) => match staging.state.exceeds_rejected_snapshots(&dots) {
+            true => staging.record(SnapshotEvent::Rejected(dots)),
+            false => Ok(()),
+        },
         Delivery::Expired(cut) => staging.record(RetentionEvent::ExpiryLearned(Cut::find_within(cut))),
         Delivery::Download(peer, download) => {
             let timeout_ms = state.settings().tuning.replica.download_timeout_ms;
             staging.downloads.record_download(peer, download, timeout_ms, now);
+            Ok(())
+        }
+        Delivery::Withheld(peer, dots) => {
+            staging.downloads.withhold_entries(peer, dots);
             Ok(())
         }
         Delivery::JoinServed => {

@@ -4,7 +4,7 @@ use super::log::append_entry;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
 use super::requests::{publish_board_request, record_request};
-use super::tasks::closed_boards::update_closing;
+use super::tasks::closed_boards::{forget_automatic_leaves, update_closing};
 use super::tasks::due_slots::repair_boards;
 use super::tasks::future_stamps::FutureStamps;
 use super::tasks::gateway::drop_gateway_boards;
@@ -13,7 +13,7 @@ use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
+use crate::items::{BoardUpdate, Operation, build_slices_with_bounds};
 use crate::state::{DirectoryEvent, KeepRule, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
@@ -89,9 +89,9 @@ impl<S: Store> Replica<S> {
                 "leave names board {board}, but an archive stores every board"
             )));
         }
-        // A gateway's boards are not in its replica set, so a leave changes nothing.
+        // A gateway's boards are not in its replica set, so a leave only ends the alerts of closed boards.
         if self.staging.state.role().is_gateway() && join.is_empty() {
-            return Ok(());
+            return Ok(self.run_staged(|staging, _| forget_automatic_leaves(staging, &leave))?);
         }
         let replica_set =
             self.staging.state.active().union(self.staging.state.joining()).union(&join).difference(&leave);
@@ -160,16 +160,7 @@ impl<S: Store> Replica<S> {
         }
         self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
         for ((board, item), tag) in operations.iter().map(Operation::target).zip(tags) {
-            let Some(slot) = self.staging.state.get_board(board)?.get_slot(item.as_bytes()) else {
-                return Err(OperationError::ItemNotFound { board, item: item.into() }.into());
-            };
-            let actual = slot.compute_tags(board);
-            if ![&actual.identity, &actual.version].contains(&tag) {
-                return Err(ReplicaError::PreconditionFailed(format!(
-                    "item {item:?} on board {board} has identity {} and version {}, expected {tag:.100?}",
-                    actual.identity, actual.version
-                )));
-            }
+            self.staging.state.get_board(board)?.check_tag(board, item, tag)?;
         }
         Ok(())
     }

@@ -5,6 +5,7 @@ use super::tasks::cached_values::remove_cached_values;
 use super::tasks::eviction::forget_relay_data;
 use super::tasks::retention::{expire_history, trim_to_active_boards};
 use crate::Time;
+use crate::items::SlotEviction;
 use crate::state::DiskSpace;
 use crate::store::{Store, StoreError};
 
@@ -43,6 +44,12 @@ impl<S: Store> Replica<S> {
             trim_to_active_boards(staging, &staging.state.find_evictable())?;
             forget_relay_data(staging, &staging.state.find_optional_dots(&staging.store)?)
         })
+    }
+
+    /// Runs one step of `eviction`, and returns whether it has evicted any slot. Their memory is freed once the views from
+    /// before the next flush are dropped.
+    pub fn evict_slots(&mut self, eviction: &mut SlotEviction) -> bool {
+        self.staging.state.evict_slots(eviction)
     }
 
     /// Limits history to the room on the disk. A host with a disk calls it before each [`Replica::maintain`].

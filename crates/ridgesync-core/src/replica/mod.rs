@@ -4,7 +4,9 @@
 //! no request asks for.
 
 mod alerts;
+mod assignments;
 mod board_updates;
+mod bundles;
 mod duplicates;
 mod full_disk;
 mod imports;
@@ -15,6 +17,7 @@ mod maintenance;
 mod names;
 mod persistence;
 mod precondition;
+mod presentation;
 mod private_boards;
 mod recovery;
 mod reports;
@@ -25,6 +28,7 @@ mod tasks;
 
 use std::sync::Arc;
 
+pub use self::assignments::{AssignmentChange, MAX_ASSIGNED_BOARD_COUNT};
 pub use self::local_writes::MAX_REPLICA_SET_SIZE;
 use self::log::forget_entries;
 pub use self::precondition::Precondition;
@@ -152,7 +156,7 @@ impl<S: Store> Replica<S> {
 
     /// The state with the staged mutations, for its second copy. Nothing of it may be shown or sent.
     pub fn create_staged_view(&self) -> View {
-        View(Arc::new(self.staging.state.clone()))
+        View(Arc::new(self.staging.state.clone()), None)
     }
 
     /// The store, with the staged writes.

@@ -11,7 +11,9 @@ const SAVED_BOARDS_LENGTH: usize = 256 << 10;
 impl<S: Store> Replica<S> {
     /// Stages a save point, which shortens the next start.
     pub fn save(&mut self) -> Result<(), StoreError> {
-        self.run_staged(|staging, _| staging.write_save_point())
+        self.run_staged(|staging, tasks| {
+            staging.write_save_point().and_then(|()| tasks.save_progress(staging))
+        })
     }
 
     /// Stages some of the changed boards from `first_board` on, which shortens the next save point. Returns

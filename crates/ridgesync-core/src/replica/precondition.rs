@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::items::{OperationError, Value};
+use crate::items::{BoardState, ItemTags, OperationError, Value};
 use crate::state::State;
 use crate::{BoardId, ReplicaError};
 
@@ -23,10 +23,31 @@ pub struct Precondition {
     pub fields: BTreeMap<String, Option<Value>>,
 }
 
+impl BoardState {
+    /// Returns the tags of `item` on this state of `board`, and fails unless `tag` is one of them.
+    pub fn check_tag(&self, board: BoardId, item: &str, tag: &str) -> Result<ItemTags, ReplicaError> {
+        let Some(slot) = self.get_slot(item.as_bytes()) else {
+            return Err(OperationError::ItemNotFound { board, item: item.into() }.into());
+        };
+        let actual = slot.compute_tags(board);
+        if actual.identity != tag && actual.version != tag {
+            return Err(ReplicaError::PreconditionFailed(format!(
+                "item {item:?} on board {board} has identity {} and version {}, expected {tag:.100?}",
+                actual.identity, actual.version
+            )));
+        }
+        Ok(actual)
+    }
+}
+
 impl Precondition {
     pub(crate) fn check(&self, state: &State) -> Result<(), ReplicaError> {
+        self.check_board(state.get_board(self.board)?)
+    }
+
+    /// Fails unless it holds for `slots`, a state of its board.
+    pub fn check_board(&self, slots: &BoardState) -> Result<(), ReplicaError> {
         let Self { board, item, fields } = self;
-        let slots = state.get_board(*board)?;
         let Some(slot) = slots.get_slot(item.as_bytes()) else {
             return Err(OperationError::ItemNotFound { board: *board, item: item.clone() }.into());
         };
@@ -77,6 +98,7 @@ fn describe_value(value: Option<&Value>) -> String {
         Some(Value::Int(value)) => value.to_string(),
         Some(Value::UInt(value)) => value.to_string(),
         Some(Value::Float(value)) => format!("{value:?}"),
+        Some(Value::Blob(reference)) => reference.to_string(),
         Some(Value::Text(text)) => format!("{text:?}"),
     }
 }

@@ -3,8 +3,11 @@
 //! They precede each message that names archived entries, so they also hold after an interrupted response.
 
 use super::channel::{Channel, Inputs, Peer};
+use super::hub::Registration;
 use super::wire::Message;
 use crate::items::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
+use crate::state::State;
+use crate::store::StoreReader;
 use crate::{Delivery, DotSet, Stamp};
 
 /// Rows cannot resume. Until a side is synced it sends this many, and one more for each `BYTES_PER_ROW` of the session.
@@ -124,7 +127,7 @@ impl Channel {
     fn send_bounds(&mut self, inputs: &Inputs<'_>) {
         let Inputs { state, now, .. } = *inputs;
         let earlier_s = self.clocks.estimate_peer_s(now).min(now.wall_s);
-        let BoundedCut { cut, mut bounds } = collect_bounds(inputs, earlier_s);
+        let BoundedCut { cut, mut bounds } = collect_bounds(state, inputs.store, inputs.hub, earlier_s);
         if cut.is_empty() {
             return;
         }
@@ -157,12 +160,17 @@ impl Channel {
 }
 
 /// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks.
-fn collect_bounds(inputs: &Inputs<'_>, wall_s: u64) -> BoundedCut {
-    let (state, learned) = (inputs.state, inputs.state.remote().archived_bounds());
+pub(super) fn collect_bounds(
+    state: &State,
+    store: &dyn StoreReader,
+    hub: &Registration,
+    wall_s: u64,
+) -> BoundedCut {
+    let learned = state.remote().archived_bounds();
     if !state.role().is_archive() {
         return learned.clone();
     }
-    let bounds = inputs.hub.lock_visible_bounds().compute_bounds(state, inputs.store, wall_s);
+    let bounds = hub.lock_visible_bounds().compute_bounds(state, store, wall_s);
     let own = BoundedCut { cut: state.visible().to_dots(), bounds };
     if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
 }

@@ -9,12 +9,13 @@ use super::clocks::ClockReadings;
 use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
 use super::config::{Progress, SessionConfig};
 use super::hub::Registration;
+use super::lexicons::SessionLexicons;
 use super::lifecycle::Lifecycle;
 use super::link::Link;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
 use super::work::{Work, WorkPermit};
-use crate::codec::{References, StreamContext};
+use crate::codec::{Lexicon, References, StreamContext};
 use crate::state::State;
 use crate::store::StoreReader;
 use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Time, Tuning, View};
@@ -52,6 +53,8 @@ pub(super) struct Peer {
     pub hello: Option<Hello>,
     /// The hash of each long response that it has in part, and the length of that part.
     pub partial_frames: Vec<(u64, u32)>,
+    /// The hashes among those for which a response of this session has resumed a large piece.
+    pub resumed_frame_hashes: Vec<u64>,
     pub inventory: Option<Inventory>,
     /// The dots of its inventories, and the whole entries that the session has carried in either direction.
     pub known_dots: DotSet,
@@ -67,8 +70,8 @@ pub(super) struct Peer {
     pub steps_count: u64,
     /// On standby, when its last news counts. The other link has that long to bring the same.
     pub delayed_news_ms: Option<u64>,
-    /// On an archive whose last response has deferred repairs on the peer's boards, its own entries at that time.
-    pub owed_repairs: DotSet,
+    /// Whether this device had had no news of an archive for days when the peer's `Hello` arrived.
+    pub was_met_partitioned: bool,
     pub is_gateway: bool,
     pub is_unsubscribed: bool,
     pub is_relay_paused: bool,
@@ -111,6 +114,7 @@ pub(super) struct Channel {
     has_table: bool,
     pub encoding: Encoding,
     pub codec: Arc<dyn EntryCodec>,
+    pub lexicons: SessionLexicons,
     /// What both sides know before a stream of whole entries: the cut and the scope of the base.
     entry_context: (DotSet, BoardSet),
     /// The boards of the directories in the base and in the inventories of both sides.
@@ -145,6 +149,7 @@ impl Channel {
             has_table: false,
             encoding,
             codec,
+            lexicons: SessionLexicons::default(),
             entry_context: Default::default(),
             known_directory: BoardSet::default(),
             has_base_mismatch: false,
@@ -245,18 +250,35 @@ impl Channel {
 
     /// An encoder for a stream of whole entries.
     pub fn create_encoder(&self, references: References) -> Box<dyn FrameEncoder> {
-        self.codec.create_encoder(&self.create_entry_context(references), None)
+        // The receiver of slot hashes discards a stream that it cannot decode, and asks for its entries.
+        let lexicon = match references {
+            References::SlotHashes(_) => self.lexicons.guess_common(),
+            _ => self.lexicons.find_common(),
+        };
+        self.codec.create_encoder(&self.create_entry_context(references, Vec::from_iter(lexicon)), None)
     }
 
     pub fn create_decoder(&self, references: References) -> Box<dyn FrameDecoder> {
-        self.codec.create_decoder(&self.create_entry_context(references), None)
+        self.codec.create_decoder(&self.create_entry_context(references, self.lexicons.list_own()), None)
     }
 
-    fn create_entry_context(&self, references: References) -> StreamContext {
-        StreamContext { references, ..create_stream_context(&self.entry_context.0, &self.entry_context.1) }
+    fn create_entry_context(&self, references: References, lexicons: Vec<Lexicon>) -> StreamContext {
+        StreamContext {
+            references,
+            ..create_stream_context(&self.entry_context.0, &self.entry_context.1, lexicons)
+        }
     }
 }
 
-pub(super) fn create_stream_context(from: &DotSet, scope: &BoardSet) -> StreamContext {
-    StreamContext { from: from.clone(), boards: scope.iter().collect(), references: References::None }
+pub(super) fn create_stream_context(
+    from: &DotSet,
+    scope: &BoardSet,
+    lexicons: Vec<Lexicon>,
+) -> StreamContext {
+    StreamContext {
+        from: from.clone(),
+        boards: scope.iter().collect(),
+        references: References::None,
+        lexicons,
+    }
 }

@@ -4,13 +4,16 @@ use std::collections::VecDeque;
 
 use super::alerts::AlertExchange;
 use super::announce::{
-    Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, ReportExchange, receive_neighbors,
+    Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, RelayFloorGossip, ReportExchange,
+    receive_neighbors,
 };
+use super::attachments::{Allowance, AttachmentExchange, settle_unread};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
 use super::fetch::{CrewRole, Fetch};
-use super::lifecycle::LifecycleEvent;
+use super::lexicons::LexiconExchange;
+use super::lifecycle::{Lifecycle, LifecycleEvent};
 use super::mover_names::MoverNames;
 use super::notices::NoticeExchange;
 use super::opening::Opening;
@@ -37,9 +40,13 @@ pub(super) struct Components {
     pub peer: Peer,
     opening: Opening,
     alerts: AlertExchange,
+    pub attachments: Option<AttachmentExchange>,
+    /// The peer's statements about attachments, if this side has no store for them.
+    unread_statement_count: u32,
     notices: NoticeExchange,
+    lexicons: LexiconExchange,
     pub crew: CrewRole,
-    fetch: Fetch,
+    pub fetch: Fetch,
     /// The requests that wait for the leading part of an upload, and the view from which they were made.
     unsent_requests: Option<(View, VecDeque<(Stream, Request)>)>,
     /// The stream of a request for all other names, which waits for the rest of this device's directory.
@@ -47,6 +54,7 @@ pub(super) struct Components {
     pub serve: Serve,
     pub announce: Announce,
     gossip: NeighborGossip,
+    floors: RelayFloorGossip,
     copies: CopyAssignments,
     foreign_writes: ForeignWriteGossip,
     /// The unshared boards at the first poll. An archive has their names when it sends `Synced`.
@@ -68,13 +76,22 @@ pub(super) struct Components {
 }
 
 impl Components {
-    pub fn new(channel: Channel, opening: Opening, reassembly: Reassembly, alerts: AlertExchange) -> Self {
+    pub fn new(
+        channel: Channel,
+        opening: Opening,
+        reassembly: Reassembly,
+        alerts: AlertExchange,
+        lexicons: LexiconExchange,
+    ) -> Self {
         Self {
             channel,
             peer: Peer::default(),
             opening,
             alerts,
+            attachments: None,
+            unread_statement_count: 0,
             notices: NoticeExchange::default(),
+            lexicons,
             crew: CrewRole::default(),
             fetch: Fetch::default(),
             unsent_requests: None,
@@ -82,6 +99,7 @@ impl Components {
             serve: Serve::default(),
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
+            floors: RelayFloorGossip::default(),
             copies: CopyAssignments::default(),
             foreign_writes: ForeignWriteGossip::default(),
             offered_boards: None,
@@ -109,6 +127,7 @@ impl Components {
         match message {
             Message::Hello(hello) => {
                 channel.clocks.record_received(hello.time_s, inputs.now);
+                peer.was_met_partitioned = inputs.state.is_partitioned();
                 Opening::receive_hello(hello, peer, channel)
             }
             Message::ClockSet { time_s } => channel.clocks.record_received(time_s, inputs.now),
@@ -122,6 +141,9 @@ impl Components {
                     channel.send(Message::LinkMeasured { is_uplink });
                     self.opening.remember_class(is_uplink, inputs, channel);
                 }
+                inputs
+                    .hub
+                    .set_partial_measurement(inputs.config.peer, channel.link.find_partial_measurement());
                 channel.sets.record_ack(channel.link.acked_bytes);
             }
             Message::AckRequest(_) => channel.link.is_ack_due = true,
@@ -133,6 +155,11 @@ impl Components {
             Message::AlertScope(statement) if !statement.needs_base() => {
                 self.alerts.receive_scope(statement, inputs, peer, channel)?
             }
+            Message::Attachments(message) => match &mut self.attachments {
+                Some(attachments) => attachments.receive_message(message, inputs, channel),
+                None => settle_unread(&message, &mut self.unread_statement_count, channel),
+            },
+            Message::Lexicon(message) => self.lexicons.receive_message(message, inputs, channel)?,
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
             Message::NoticeSummary(summary) => self.notices.receive_summary(summary)?,
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
@@ -140,8 +167,15 @@ impl Components {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
                 self.alerts.repeat_scopes();
-                (self.fetch, self.serve, self.announce, self.gossip, channel.sent_dots, channel.bounds) =
-                    Default::default();
+                (
+                    self.fetch,
+                    self.serve,
+                    self.announce,
+                    self.gossip,
+                    self.floors,
+                    channel.sent_dots,
+                    channel.bounds,
+                ) = Default::default();
                 (self.is_unsubscribed, self.is_relay_paused, self.unsent_requests) = (false, false, None);
             }
             Message::DeviceNameRequest(devices) => self.movers.receive_request(devices),
@@ -190,20 +224,8 @@ impl Components {
                 self.crew.baseline = Some(sets);
             }
             Message::Neighbors(boards) => receive_neighbors(boards.map(|boards| boards.set), inputs, channel),
-            Message::JoinRequest(wire::JoinRequest {
-                device,
-                version,
-                boards,
-                hop_count,
-                snapshot_boards,
-            }) => {
-                let request = JoinRequest {
-                    device,
-                    version,
-                    boards: boards.set,
-                    hop_count,
-                    snapshot_boards: snapshot_boards.set,
-                };
+            Message::JoinRequest(request) => {
+                let request = JoinRequest::from(request);
                 self.gossip.record_join_request(&request, inputs);
                 channel.deliveries.push(Delivery::JoinRequest(request));
             }
@@ -228,6 +250,7 @@ impl Components {
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
             Message::RelayPaused(is_paused) => peer.is_relay_paused = is_paused,
+            Message::RelayFloor(entry_count) => self.floors.receive_floor(entry_count),
             Message::Push(frame) => self.announce.receive_push(&frame, channel)?,
             Message::Receipt(bytes) => {
                 let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?;
@@ -357,6 +380,7 @@ impl Components {
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
             self.poll_directory(inputs)?;
+            self.poll_lexicons(inputs);
             self.movers.poll_names(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
@@ -364,10 +388,24 @@ impl Components {
             self.advance_lifecycle(inputs);
             self.report_meeting(inputs);
             self.poll_probe(inputs);
-        } else if (self.peer.is_synced && self.alerts.is_delivered()) || self.poll_serving_timeout(inputs) {
+        } else if self.poll_attachments(inputs)
+            && ((self.peer.is_synced && self.alerts.is_delivered()) || self.poll_serving_timeout(inputs))
+        {
             return Err(StoreError::Full.into());
         }
         Ok(())
+    }
+
+    /// Returns whether the meeting may end.
+    fn poll_attachments(&mut self, inputs: &Inputs<'_>) -> bool {
+        let (Some(attachments), channel) = (&mut self.attachments, &mut self.channel) else { return true };
+        let allowance = Allowance {
+            is_current: channel.lifecycle.is_current() || channel.lifecycle.is_serving_only(),
+            is_link_idle: self.serve.is_idle(),
+            is_relay_delegated: self.crew.is_relay_delegated(inputs, &channel.link),
+        };
+        attachments.poll_attachments(allowance, inputs, &self.peer, channel);
+        attachments.is_settled()
     }
 
     /// Whether this is an archive that would date its boards as current, although the peer reports archived entries beyond them.
@@ -443,6 +481,7 @@ impl Components {
         self.gossip.poll_requests(inputs, peer, channel);
         // An assignment that cannot be recorded would be repeated for every peer.
         if !channel.lifecycle.is_serving_only() {
+            self.floors.poll_floor(self.fetch.is_awaiting_urgent(), inputs, peer, channel);
             self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
         }
         let claim = self.gossip.take_changed_claim(inputs, channel);
@@ -503,6 +542,17 @@ impl Components {
         Ok(())
     }
 
+    /// A meeting that is about to end, a full disk and an exceeded quota allow no request for a part.
+    fn poll_lexicons(&mut self, inputs: &Inputs<'_>) {
+        let lifecycle = self.channel.lifecycle;
+        let may_request = (inputs.config.is_live
+            || matches!(lifecycle, Lifecycle::CatchingUp | Lifecycle::Current))
+            && !lifecycle.is_serving_only()
+            && self.fetch.has_finished()
+            && !self.is_relay_paused;
+        self.lexicons.poll_lexicons(may_request, !self.serve.is_idle(), inputs, &mut self.channel);
+    }
+
     fn poll_probe(&mut self, inputs: &Inputs<'_>) {
         let (channel, now_ms) = (&mut self.channel, inputs.now.monotonic_ms);
         let offset = channel.get_output_offset();
@@ -519,21 +569,17 @@ impl Components {
 
     /// Applies each event of the life cycle whose condition holds.
     fn advance_lifecycle(&mut self, inputs: &Inputs<'_>) {
-        let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
-        // A leader's download can have brought all that the archive had at the start of this session.
-        let is_served_by_leader = || {
-            let start_s = self.peer.hello.as_ref().map(|hello| hello.time_s);
-            self.crew.has_followed
-                && start_s.zip(state.get_current_archive_time()).is_some_and(|(start_s, archive_time)| {
-                    archive_time.archive == config.peer && archive_time.time_s >= start_s
-                })
-        };
-        if self.fetch.has_caught_up() || is_served_by_leader() {
+        let (channel, now) = (&mut self.channel, inputs.now);
+        if self.fetch.has_caught_up() || self.crew.is_served_by_leader(inputs, &self.peer) {
             channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);
         }
+        let has_attachments_settled = self.poll_attachments(inputs);
+        let channel = &mut self.channel;
         let is_synced = self.fetch.is_synced(inputs, &self.peer)
+            && has_attachments_settled
             && self.reports.is_settled(inputs)
             && self.alerts.is_settled(inputs)
+            && self.lexicons.is_settled()
             && self.movers.is_settled();
         channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
         if is_synced
@@ -543,10 +589,13 @@ impl Components {
             self.reassembly.remove_unused_part(&mut channel.deliveries);
             channel.send(Message::Synced);
         }
-        if self.peer.is_synced {
+        if self.peer.is_synced && has_attachments_settled {
             channel.lifecycle.apply_event(LifecycleEvent::PeerSynced);
         }
-        let is_busy = !channel.lifecycle.is_complete() || self.fetch.is_awaiting() || !self.serve.is_idle();
+        let is_busy = !channel.lifecycle.is_complete()
+            || self.fetch.is_awaiting()
+            || !self.serve.is_idle()
+            || self.attachments.as_ref().is_some_and(AttachmentExchange::is_busy);
         channel.link.set_busy(is_busy, now.monotonic_ms);
     }
 

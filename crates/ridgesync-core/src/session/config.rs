@@ -29,6 +29,8 @@ pub struct SessionConfig {
     pub has_common_codec: bool,
     /// The round trip of the handshake.
     pub round_trip_ms: u64,
+    /// On the dialer, the time from the first packet of the connection to the end of its handshake.
+    pub dial_ms: u64,
 }
 
 impl SessionConfig {
@@ -46,6 +48,7 @@ impl SessionConfig {
             is_live: true,
             has_common_codec: true,
             round_trip_ms: 0,
+            dial_ms: 0,
         }
     }
 }

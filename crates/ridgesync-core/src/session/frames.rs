@@ -25,7 +25,7 @@ const COMPACT_FRAME_LENGTHS: (usize, usize) = (1 << 10, 4 << 10);
 const MIN_BULK_FRAME_LENGTH: usize = 16 << 10;
 
 /// A stream refers to entries of about this many bytes at most. More would exceed the memory of its models.
-const MAX_REFERENCE_LENGTH: usize = 2 << 20;
+const MAX_REFERENCE_LENGTH: usize = 8 << 20;
 
 /// The usual length of an entry's header in a bulk frame, before compression.
 const BULK_HEADER_LENGTH: u64 = 5;
@@ -151,15 +151,36 @@ impl EntryReader {
 
 /// The entries `dots` as the references of a stream, without the large ones.
 pub(super) fn read_references(store: &dyn StoreReader, dots: &DotSet) -> Result<References, StoreError> {
-    let (mut entries, mut length) = (Vec::new(), 0);
-    store.scan_dots(dots, &mut |entry| {
-        if entry.body.len() <= LARGE_VALUE_LENGTH && length < MAX_REFERENCE_LENGTH {
-            length += entry.body.len();
-            entries.push(entry.to_entry());
+    let mut references = SlotReferences::default();
+    store.scan_dots(dots, &mut |entry| references.add_entry(entry.body.len(), || entry.to_entry()))?;
+    references.entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+    Ok(if dots.is_empty() { References::None } else { References::Entries(references.entries) })
+}
+
+/// The entries that the slots of a transfer refer to: the references of its whole entries, and then those.
+#[derive(Default)]
+pub(super) struct SlotReferences {
+    pub entries: Vec<Entry>,
+    length: usize,
+}
+
+impl SlotReferences {
+    /// `None` if the whole entries have no `references`.
+    pub fn new(references: &References) -> Option<Self> {
+        let References::Entries(entries) = references else { return None };
+        Some(Self { entries: entries.clone(), length: 0 })
+    }
+
+    pub fn add_entries(&mut self, entries: &[Entry]) {
+        entries.iter().for_each(|entry| self.add_entry(entry.body.len(), || entry.clone()));
+    }
+
+    fn add_entry(&mut self, length: usize, create_entry: impl FnOnce() -> Entry) {
+        if length <= LARGE_VALUE_LENGTH && self.length < MAX_REFERENCE_LENGTH {
+            self.length += length;
+            self.entries.push(create_entry());
         }
-    })?;
-    entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-    Ok(if dots.is_empty() { References::None } else { References::Entries(entries) })
+    }
 }
 
 pub(super) fn check_whole(entries: Vec<Entry>) -> Result<Vec<Entry>, DecodeError> {
@@ -208,19 +229,29 @@ impl SlotWriter {
 pub(super) struct SlotReader {
     context: TransferContext,
     dictionary: BoardMap,
+    /// The first compact frame takes them.
+    pub references: Option<SlotReferences>,
     decoder: Option<Box<DifferenceDecoder>>,
 }
 
 impl SlotReader {
     pub fn new(context: TransferContext, dictionary: BoardMap) -> Self {
-        Self { context, dictionary, decoder: None }
+        Self { context, dictionary, references: None, decoder: None }
     }
 
-    pub fn decode_frame(&mut self, frame: &Frame) -> Result<DifferencePiece, DecodeError> {
+    pub fn decode_frame(&mut self, frame: &Frame, channel: &Channel) -> Result<DifferencePiece, DecodeError> {
         match frame {
             Frame::Bulk(bytes) => decode_bulk_piece(bytes),
             Frame::Compact(bytes) => {
-                let create_decoder = || DifferenceDecoder::new(&self.context, self.dictionary.clone()).into();
+                let create_decoder = || {
+                    let references = self.references.take().unwrap_or_default().entries;
+                    let context = TransferContext {
+                        references,
+                        lexicons: channel.lexicons.list_own(),
+                        ..self.context.clone()
+                    };
+                    DifferenceDecoder::new(&context, self.dictionary.clone()).into()
+                };
                 self.decoder.get_or_insert_with(create_decoder).decode_frame(bytes)
             }
         }

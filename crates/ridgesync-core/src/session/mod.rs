@@ -5,7 +5,9 @@
 
 mod alerts;
 mod announce;
+mod attachments;
 mod bounds;
+mod bundle;
 mod channel;
 mod chunks;
 mod clocks;
@@ -16,6 +18,7 @@ mod fetch;
 mod frames;
 mod history;
 mod hub;
+mod lexicons;
 mod lifecycle;
 mod link;
 mod mover_names;
@@ -23,8 +26,11 @@ mod names;
 mod notices;
 mod opening;
 mod peer_messages;
+mod redial;
 mod serve;
 mod sets;
+mod silence;
+mod snapshot_hashes;
 mod streams;
 mod upload;
 mod wire;
@@ -33,6 +39,11 @@ mod work;
 use std::sync::Arc;
 
 use self::alerts::AlertExchange;
+use self::attachments::AttachmentExchange;
+pub use self::attachments::{
+    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
+};
+pub use self::bundle::{BundleContents, BundleError, BundleImport, BundleOutcome, MAX_BUNDLE_LENGTH};
 use self::channel::{Channel, Inputs};
 use self::chunks::Reassembly;
 pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
@@ -40,10 +51,12 @@ use self::components::Components;
 pub use self::config::{Context, OutputQueue, OutputQueues, Progress, SessionConfig, SessionError};
 pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
+use self::lexicons::LexiconExchange;
 use self::lifecycle::LifecycleEvent;
 use self::link::Link;
 pub use self::mover_names::DeviceNames;
 use self::opening::Opening;
+pub use self::redial::{RedialSchedule, ReplayBuffer, UnansweredProbe};
 use self::sets::Encoding;
 use self::streams::{ACTIVE, UNARCHIVED};
 pub use self::wire::PROTOCOL_VERSION;
@@ -87,11 +100,13 @@ impl Session {
             encoding,
             Arc::new(WireCodec),
         );
+        channel.link.earlier_meter = hub.get_partial_measurement(config.peer);
         let reassembly = Reassembly::load(context.store, config.peer, state.role().is_archive());
         let inputs = create_inputs(&config, &hub, context);
         let alerts = AlertExchange::new(&inputs);
         let opening =
             Opening::start(&inputs, &reassembly.list_partial_frames(), alerts.get_positions(), &mut channel);
+        let lexicons = LexiconExchange::start(&inputs, &mut channel);
         if !state.role().is_archive() {
             let SessionConfig { peer, is_peer_archive, .. } = config;
             let link = LinkState {
@@ -105,7 +120,7 @@ impl Session {
             scheduler.durations = tuning.turns;
             scheduler.insert_link(hub.id, link, now_ms);
         }
-        let components = Components::new(channel, opening, reassembly, alerts);
+        let components = Components::new(channel, opening, reassembly, alerts, lexicons);
         Self { config, hub, components, input: Vec::new() }
     }
 
@@ -124,6 +139,12 @@ impl Session {
     /// Makes a new session exchange the `names` of the authors of lost moves.
     pub fn with_device_names(mut self, names: Arc<dyn DeviceNames>) -> Self {
         self.components.movers.names = Some(names);
+        self
+    }
+
+    /// Makes a new session exchange the attachments of `store`. Without that it takes and offers none.
+    pub fn with_attachments(mut self, store: Arc<dyn AttachmentStore>) -> Self {
+        self.components.attachments = Some(AttachmentExchange::new(store, self.hub.id));
         self
     }
 
@@ -170,6 +191,12 @@ impl Session {
         result
     }
 
+    /// Tells the session that the input of the last [`Session::receive`] ended at the monotonic time `arrival_ms`, before
+    /// that call. A host that collects input would otherwise notice a silence late.
+    pub fn backdate_input(&mut self, arrival_ms: u64) {
+        self.components.channel.link.liveness.record_arrival(arrival_ms);
+    }
+
     /// Whether the host may wait for more bytes before it passes `bytes`, which have just arrived, to
     /// [`Session::receive`]. That holds in the middle of a long catch-up on an uplink, where a call and a flush for each
     /// frame would double the CPU time (journal/decisions/tablet-cpu.md).
@@ -198,14 +225,30 @@ impl Session {
     /// Acts on the peer's silence, and returns the monotonic time at which to check again. It sends nothing. A host
     /// calls it in place of [`Session::poll_transmit`] while the link takes no more output.
     pub fn check_timeouts(&mut self, context: &Context<'_>) -> Result<u64, SessionError> {
-        let Components { channel, crew, .. } = &mut self.components;
+        let Components { channel, crew, fetch, serve, .. } = &mut self.components;
+        let has_open_stream = fetch.is_awaiting() || !serve.is_idle();
+        let probe_ms =
+            self.config.is_dialer.then(|| channel.poll_silence_probe(has_open_stream, context.now)).flatten();
         let (timeout_ms, silence_ms) = channel.link.get_timeout_ms();
         if context.now.monotonic_ms >= timeout_ms {
             return Err(SessionError::Timeout(silence_ms));
         }
         let claim_deadline_ms =
             crew.check_silence(&create_inputs(&self.config, &self.hub, context), &channel.link);
-        Ok(timeout_ms.min(claim_deadline_ms.unwrap_or(u64::MAX)))
+        Ok(probe_ms.into_iter().chain(claim_deadline_ms).fold(timeout_ms, u64::min))
+    }
+
+    /// On the dialer of an uplink, the probe of the present silence. A host can then move the session to a new connection,
+    /// by a [`RedialSchedule`].
+    pub fn get_unanswered_probe(&self) -> Option<UnansweredProbe> {
+        let link = &self.components.channel.link;
+        let sent_ms = link.liveness.get_unanswered_probe_ms().filter(|_| self.config.is_dialer)?;
+        Some(UnansweredProbe { sent_ms, round_trip_ms: link.get_counted_round_trip_ms() })
+    }
+
+    /// The number of sent bytes that the peer has acknowledged. A [`ReplayBuffer`] keeps the others.
+    pub fn get_acked_offset(&self) -> u64 {
+        self.components.channel.link.acked_bytes
     }
 
     /// Returns the next bytes to send, if any.
@@ -275,7 +318,8 @@ impl Session {
     /// The monotonic time of the next poll, unless something else causes one earlier.
     pub fn next_deadline_ms(&self) -> u64 {
         let Channel { wake_ms, link, .. } = &self.components.channel;
-        link.get_keep_alive_ms().min(link.get_timeout_ms().0).min(*wake_ms)
+        let probe_ms = link.get_silence_probe_ms().filter(|_| self.config.is_dialer).unwrap_or(u64::MAX);
+        link.get_keep_alive_ms().min(link.get_timeout_ms().0).min(probe_ms).min(*wake_ms)
     }
 
     /// How far the session has come, as of the last poll.

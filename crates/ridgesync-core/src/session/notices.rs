@@ -14,7 +14,7 @@ use crate::state::State;
 use crate::types::serialization::compute_hash;
 use crate::{DecodeError, Delivery, Notice, SignedNotice};
 
-const BUCKET_COUNT: usize = 64;
+const BUCKET_COUNT: usize = Notice::BUCKET_COUNT;
 
 /// A frame of about 1 kB.
 const NOTICES_PER_FRAME: usize = 16;
@@ -113,7 +113,11 @@ pub(super) fn compute_notice_digest(state: &State) -> u32 {
 /// The index of the bucket of `notice`, and its term in that bucket's sum.
 fn hash_notice(notice: &Notice) -> (usize, u32) {
     let hash = compute_hash(notice);
-    ((hash >> 32) as usize % BUCKET_COUNT, hash as u32)
+    let bucket = match notice {
+        Notice::Statement(content) => content.first().copied().map_or(0, usize::from),
+        _ => (hash >> 32) as usize,
+    };
+    (bucket % BUCKET_COUNT, hash as u32)
 }
 
 fn summarize_notices<'a>(notices: impl IntoIterator<Item = &'a Notice>) -> Summary {

@@ -36,6 +36,10 @@ impl Opening {
     ) -> Self {
         let Inputs { state, config, now, .. } = *inputs;
         channel.clocks.record_sent(now);
+        // It dates a response that leaves out later repairs.
+        if state.role().is_archive() && channel.link.is_uplink() {
+            inputs.hub.lock_recent_views().record_view(state, now);
+        }
         channel.send(Message::Hello(Hello {
             features: 0,
             relay: inputs.is_relaying(),

@@ -78,14 +78,18 @@ pub(super) fn collect_missing_dots(inputs: &Inputs<'_>, peer: &Peer) -> DotSet {
         .fold(DotSet::new(), |missing, dots| missing.union(&dots.difference(&peer.visible)))
 }
 
+/// Whether the peer, whose last inventory is `inventory`, is fewer meetings from an archive than this device.
+pub(super) fn is_upstream(inventory: &Inventory, Inputs { state, config, .. }: &Inputs<'_>) -> bool {
+    // A tablet that has heard of no archive reports 0.
+    config.is_peer_archive
+        || (1..state.freshness().lag().archive_hop_count).contains(&inventory.archive_hop_count)
+}
+
 /// While the relay budget is nearly full, tells the replica which unarchived entries are stored by a peer that is fewer
 /// meetings from an archive, or beyond it.
 fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: &mut Channel) {
     let Inputs { state, config, .. } = inputs;
-    // A tablet that has heard of no archive reports 0.
-    let is_upstream = config.is_peer_archive
-        || (1..state.freshness().lag().archive_hop_count).contains(&inventory.archive_hop_count);
-    if !is_upstream || !inputs.is_relaying() {
+    if !is_upstream(inventory, inputs) || !inputs.is_relaying() {
         return;
     }
     let dots = if state.budget().count_spare_relay_bytes() == 0 {

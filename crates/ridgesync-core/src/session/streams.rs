@@ -15,7 +15,7 @@ pub enum Priority {
     Undelivered,
     /// All other relay data.
     Relay,
-    /// Reserved for bytes outside the log.
+    /// Bytes outside the log. `attachments` sends them while no stream is open.
     Attachment,
 }
 
@@ -26,12 +26,15 @@ pub struct Stream(pub u8);
 /// The steps or the state transfer on the active boards.
 pub const ACTIVE: Stream = Stream::new(Priority::Active, 0);
 /// Unarchived entries that must be held whole: on a tablet, those of the snapshots that replace its boards; on an
-/// archive, those that the peer shows.
+/// archive, those that the peer shows, with the archived ones if they are few.
 pub const CUSTODY: Stream = Stream::new(Priority::Active, 1);
 /// The entries that a tablet sends an archive without a request.
 pub const UPLOAD: Stream = Stream::new(Priority::Active, 2);
 /// On an uplink, the boards of the tablets on the requester's local links.
 pub const CREW_BOARDS: Stream = Stream::new(Priority::Active, 3);
+
+/// An archive takes up to this many entries of another archive's view as one unit.
+pub const MAX_REPLICATED_COUNT: u64 = 1 << 17;
 
 /// The snapshots that the requester needs.
 pub const SNAPSHOTS: Stream = Stream::new(Priority::Join, 0);

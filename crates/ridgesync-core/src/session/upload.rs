@@ -12,11 +12,11 @@ use crate::store::{StoreError, StoreReader};
 use crate::{DotSet, Entry, ProtocolPath};
 
 /// The most entries of an upload. The archive asks for more.
-const MAX_UPLOAD_COUNT: u64 = 8_192;
+const MAX_UPLOAD_COUNT: u64 = 32_768;
 
 /// On an uplink, all unarchived entries of the request's cut go ahead if their bodies have at most this many bytes.
 /// The archive has most of a longer upload from other tablets, so asking for the rest is faster, although that takes
-/// a round trip.
+/// a round trip. The limit does not apply if the tablets that are present have written them all.
 const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 96 << 10;
 
 /// After a meeting that ended before its catch-up, entries with this many bytes of bodies go ahead, without slot hashes.
@@ -55,9 +55,9 @@ impl UploadSource {
         if channel.link.is_uplink() && !is_resumed && !is_repeated {
             entries = read_entries(&unarchived.union(&unforwarded))?;
         }
-        if entries.is_empty()
-            || entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH
-        {
+        let is_long =
+            entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH;
+        if entries.is_empty() || (is_long && !is_crew_isolated(inputs)) {
             entries = read_entries(&unforwarded)?;
         }
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
@@ -139,6 +139,18 @@ pub fn confirm_upload(inputs: &Inputs<'_>, channel: &mut Channel) {
     channel
         .deliveries
         .extend(has_unconfirmed_upload(inputs).then(|| CacheKey::UnconfirmedUpload.remove_value()));
+}
+
+/// Whether this tablet and its local peers have written all unarchived entries that it stores. The crew has then met no
+/// other, which could have carried its entries to an archive.
+fn is_crew_isolated(Inputs { state, config, hub, now, .. }: &Inputs<'_>) -> bool {
+    let members = hub.lock_scheduler().collect_crew(now.monotonic_ms).members;
+    let is_foreign = |device| {
+        device != state.device()
+            && device != config.peer
+            && members.iter().all(|member| member.peer != device)
+    };
+    !members.is_empty() && state.whole().difference(state.archived()).filter_devices(is_foreign).is_empty()
 }
 
 fn has_unconfirmed_upload(inputs: &Inputs<'_>) -> bool {

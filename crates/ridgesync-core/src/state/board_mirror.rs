@@ -24,6 +24,9 @@ use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice};
 /// The most ranges in one record.
 const MAX_RANGE_COUNT: usize = 1_024;
 
+/// The index in a [`Record::Dots`] whose dots enter both cuts, as nearly all of a first update do.
+const BOTH_CUTS: usize = 2;
+
 /// The first byte of each record. Those of format 5 begin with a variant index below 12, so one file can have both.
 const RECORD_PREFIX: u8 = 0x80 | STORE_FORMAT_VERSION as u8;
 
@@ -31,7 +34,7 @@ const RECORD_PREFIX: u8 = 0x80 | STORE_FORMAT_VERSION as u8;
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Record<'a> {
     End(Box<Summary>),
-    /// Dots that enter the visible (0) or the archived (1) cut.
+    /// Dots that enter the visible cut (0), the archived cut (1) or [both](BOTH_CUTS).
     Dots(usize, Vec<DotRange>),
     /// Dots that leave the visible cut.
     LoweredDots(DotSet),
@@ -49,6 +52,8 @@ pub(crate) enum Record<'a> {
     Flags(Box<Flags>),
     /// Like `Retained`, without the slots. They are those of the active board that this update has removed.
     Left(BoardId, Box<Piece>),
+    /// All slots of a board that had none, in the compressed form.
+    Slots(BoardId, #[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
@@ -153,8 +158,10 @@ impl State {
         if !earlier.visible().is_subset(self.visible()) {
             emit(Record::LoweredDots(earlier.visible().difference(self.visible())));
         }
-        let added =
+        let [visible, archived] =
             [self.visible().difference(earlier.visible()), self.archived().difference(earlier.archived())];
+        let added =
+            [visible.difference(&archived), archived.difference(&visible), visible.intersection(&archived)];
         for (index, dots) in added.iter().enumerate() {
             let mut ranges = dots.ranges().peekable();
             while ranges.peek().is_some() {
@@ -232,27 +239,34 @@ impl State {
                 emit(Record::Heads(board, None));
                 continue;
             };
-            let earlier_slots = earlier.boards().get(&board).cloned().unwrap_or_default();
-            let mut changed = Vec::new();
-            slots.visit_changed_slots(&earlier_slots, |slot| changed.push(slot.clone()));
-            // A state that is decoded from updates shares no allocation with this one.
-            changed.retain(|slot| {
-                earlier_slots.get_slot_by_key(slot.key()).map(Slot::as_bytes) != Some(slot.as_bytes())
-            });
-            let added_count =
-                changed.iter().filter(|slot| earlier_slots.get_slot_by_key(slot.key()).is_none()).count();
-            // A snapshot can replace a board by one that lacks some of its slots.
-            if earlier_slots.slot_count() + added_count != slots.slot_count() {
-                emit(Record::Heads(board, None));
-                changed = slots.slots().cloned().collect();
+            let earlier_slots = earlier.boards().get(&board);
+            match earlier_slots.and_then(|earlier_slots| list_changed_slots(&slots, earlier_slots)) {
+                Some(changed) => {
+                    changed.into_iter().for_each(|slot| emit(Record::Slot(board, slot.as_bytes())))
+                }
+                None => {
+                    if earlier_slots.is_some() {
+                        emit(Record::Heads(board, None));
+                    }
+                    self.compress_board(board).inspect(|bytes| emit(Record::Slots(board, bytes)));
+                }
             }
-            changed.into_iter().for_each(|slot| emit(Record::Slot(board, slot.as_bytes())));
             heads.insert(board, self.visibility.board_heads().get(&board).cloned());
         }
         for (board, heads) in heads.into_iter().filter(|(board, _)| self.boards().contains_key(board)) {
             emit(Record::Heads(board, Some(heads.unwrap_or_default())));
         }
     }
+}
+
+/// The slots that differ from those of `earlier`. `None` if any of those is missing, as after a replacement by a snapshot.
+fn list_changed_slots(slots: &BoardState, earlier: &BoardState) -> Option<Vec<Slot>> {
+    let mut changed = Vec::new();
+    slots.visit_changed_slots(earlier, |slot| changed.push(slot.clone()));
+    // A state that is decoded from updates shares no allocation with this one.
+    changed.retain(|slot| earlier.get_slot_by_key(slot.key()).map(Slot::as_bytes) != Some(slot.as_bytes()));
+    let added_count = changed.iter().filter(|slot| earlier.get_slot_by_key(slot.key()).is_none()).count();
+    (earlier.slot_count() + added_count == slots.slot_count()).then_some(changed)
 }
 
 /// The keys whose values differ, each with its value in `later`.
@@ -312,6 +326,9 @@ impl Decoder {
                 (image.device, image.counters) = (summary.device, summary.counters);
                 (image.dependencies, image.unforwarded) = (summary.dependencies, summary.unforwarded);
             }
+            Record::Dots(BOTH_CUTS, ranges) => {
+                self.added_ranges.iter_mut().for_each(|added| added.extend(&ranges))
+            }
             Record::Dots(index, ranges) => self.added_ranges.get_mut(index)?.extend(ranges),
             Record::LoweredDots(dots) => image.visible = image.visible.difference(&dots).try_into().ok()?,
             Record::Heads(board, heads) => {
@@ -320,12 +337,10 @@ impl Decoder {
                 }
                 set_value(&mut image.board_heads, board, heads);
             }
-            Record::Slot(board, bytes) => {
-                let slot = Slot::from_bytes(bytes).ok()?;
-                self.slots
-                    .entry(board)
-                    .or_default()
-                    .insert((slot.id_bytes().to_vec(), slot.key().birth), slot);
+            Record::Slot(board, bytes) => self.insert_slot(board, bytes)?,
+            Record::Slots(board, bytes) => {
+                let slots = BoardState::from_saved_bytes(bytes).ok()?;
+                slots.slots().try_for_each(|slot| self.insert_slot(board, slot.as_bytes()))?;
             }
             Record::SnapshotCut(id, parts) => {
                 let (snapshot_cut, [added, removed]) = *parts;
@@ -351,6 +366,12 @@ impl Decoder {
                 (image.replacements, image.detached) = (flags.replacements, flags.detached);
             }
         }
+        Some(())
+    }
+
+    fn insert_slot(&mut self, board: BoardId, bytes: &[u8]) -> Option<()> {
+        let slot = Slot::from_bytes(bytes).ok()?;
+        self.slots.entry(board).or_default().insert((slot.id_bytes().to_vec(), slot.key().birth), slot);
         Some(())
     }
 

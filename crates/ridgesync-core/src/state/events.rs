@@ -77,7 +77,7 @@ impl Event {
             self,
             Self::Directory(DirectoryEvent::BoardsNamed(_) | DirectoryEvent::BoardsLabeled(_))
                 | Self::Snapshot(SnapshotEvent::PieceStaged(..))
-                | Self::Visibility(VisibilityEvent::Installed { .. })
+                | Self::Visibility(VisibilityEvent::Installed { .. } | VisibilityEvent::ReplayedWithGaps)
                 | Self::Transfer(TransferEvent::Applied(_))
                 | Self::Relay(RelayEvent::RefillRequested(..) | RelayEvent::JoinRequested { .. })
         )

@@ -80,7 +80,7 @@ pub use self::remote_index::{ForeignWrites, KnownCut};
 pub(crate) use self::remote_index::{HeadSummary, RemoteEvent, RemoteIndex};
 pub(crate) use self::repairs::{MoveCheckScope, RepairEvent, RepairSchedule};
 pub(crate) use self::replacements::{BoardSource, Defect, ReplacementEvent, Replacements};
-pub(crate) use self::replica_set::{Closing, KeepRule, ReplicaSet, ReplicaSetEvent};
+pub(crate) use self::replica_set::{AutomaticLeave, Closing, KeepRule, ReplicaSet, ReplicaSetEvent};
 pub(crate) use self::retention::{Retention, RetentionClock, RetentionEvent};
 pub(crate) use self::role::Role;
 pub use self::snapshots::{Piece, SnapshotCut, StagingOptions};

@@ -45,6 +45,10 @@ pub(crate) enum CacheKey {
     Runs,
     /// How far this device has followed the peer's log of alerts.
     AlertProgress(DeviceId),
+    /// The manifests of this device's lexicons, and an archive's last training.
+    Lexicons,
+    /// By the id of its lexicon and its index.
+    LexiconPart(u64, u8),
 }
 
 impl CacheKey {

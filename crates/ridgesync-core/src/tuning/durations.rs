@@ -57,6 +57,11 @@ define_durations! {
         measurement_ms = 1_500, 500..=5_000;
         /// A measurement leaves out its first wait of this length, so that one pause of the peer does not decide.
         min_pause_ms = 1_000, 250..=4_000;
+        /// From this round trip on, the unfinished measurements of consecutive sessions add up. On a shorter one, a slow
+        /// disk is their likelier cause.
+        min_satellite_round_trip_ms = 500;
+        /// A shorter unfinished measurement can be one disk sync of the peer, so it does not count in later sessions.
+        min_measurement_part_ms = 200, 100..=1_000;
         /// Relay data may wait in queues for this long, or for half a round trip if that is longer.
         target_queue_delay_ms = 300, 50..=2_000;
         /// Urgent responses may wait this long, or for a round trip. With one more frame, it is what a new edit waits
@@ -78,6 +83,20 @@ define_durations! {
         doubtful_class_lifetime_s = 3_600, 60..=86_400;
         /// An idle uplink that is not declared is measured again after this long, and then at growing intervals.
         first_probe_interval_ms = 10_000, 1_000..=60_000;
+        /// An uplink is probed once an answer or a keep-alive is this late. A busy peer sends one every 1.5 s.
+        silence_probe_delay_ms = 2_000, 1_600..=8_000;
+        /// The dialer opens another connection once that probe has had no answer for this long and a round trip.
+        probe_margin_ms = 700;
+        /// If TCP segments have arrived since the probe, it waits for this long after the last.
+        segment_silence_ms = 4_000;
+        /// While no new connection is established, a further one starts at this interval. The kernel's own retries of a
+        /// SYN grow further apart.
+        redial_connect_interval_ms = 2_500;
+        /// The least time between the starts of two attempts, if the first has failed.
+        redial_retry_interval_ms = 10_000;
+        /// A session replaces a silent one this long and two round trips after its own link has answered. If both links
+        /// have stalled, that is the time that the other needs to redial.
+        takeover_delay_ms = 2_000, 500..=8_000;
     }
 }
 
@@ -123,7 +142,11 @@ define_durations! {
         claim_timeout_ms = 500, 50..=3_000;
         /// A follower asks for itself after this long although the leader still has data for it.
         forwarding_timeout_ms = 15_000, 2_000..=45_000;
-        /// A leader whose uplink has been silent for this long withdraws its claim.
+        /// A leader's second uplink asks after this long although a local peer lacks the download of the first.
+        crew_level_timeout_ms = 3_000, 300..=15_000;
+        /// A leader whose uplink has been silent for this long tells its followers, who then probe their own.
+        stalled_claim_ms = 11_000, 11_000..=45_000;
+        /// After this much silence, its crew mates no longer leave the relay data to it.
         leader_silence_ms = 15_000, 12_000..=45_000;
         /// A live session replaces a blocked snapshot again after this long, and after four times as long each time.
         min_refresh_interval_ms = 10_000, 1_000..=30_000;
@@ -131,6 +154,8 @@ define_durations! {
         max_refresh_interval_ms = 300_000, 30_000..=600_000;
         /// For a tablet that waits for history, a live session counts as the next meeting after this long.
         history_timeout_ms = 60_000, 5_000..=300_000;
+        /// A tablet asks for snapshots once it has been below the relay floor of its live paths for this long.
+        relay_floor_timeout_ms = 10_000, 1_000..=60_000;
         /// An uplink session asks for the snapshots that it has left to local peers after this long, unless a download
         /// from one of those is progressing.
         local_snapshot_timeout_ms = 3_000, 300..=15_000;
@@ -147,11 +172,17 @@ define_durations! {
         /// A request whose response another session is encoding checks this often.
         shared_transfer_interval_ms = 300, 50..=2_000;
         /// No request overtakes one that has waited this much longer.
-        max_head_start_ms = 20_000, 0..=60_000;
+        max_head_start_ms = 60_000, 0..=60_000;
         /// A group that shares a transfer waits this long after its start for the uploads of all members.
         max_upload_wait_ms = 20_000, 0..=60_000;
         /// A share of the repairs that has had no receipt for this long is handed to another tablet.
         repair_claim_lifetime_ms = 15_000, 1_000..=60_000;
+        /// The same for a share that requests wait for.
+        share_timeout_ms = 4_000, 1_000..=15_000;
+        /// Tablets get shares of the repairs once a connected archive has not stored them for this long.
+        replication_timeout_ms = 3_000, 0..=10_000;
+        /// An archive whose entries have grown at all trains a lexicon again after this long.
+        lexicon_interval_s = 14 * 86_400, 3_600..=28 * 86_400;
         /// A device that has not reported for this long has left the fleet, or changed its boards.
         report_lifetime_s = 6 * 86_400, 86_400..=14 * 86_400;
         /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the

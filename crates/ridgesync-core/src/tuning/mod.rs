@@ -6,6 +6,7 @@ pub use self::durations::{
     AlertDurations, AnnounceDurations, FetchDurations, LinkDurations, MeetingDurations, ReplicaDurations,
     ServeDurations, TurnDurations,
 };
+use crate::codec::TrainingLimits;
 
 /// The defaults suit a fleet of thousands. No promise depends on the thresholds, so randomized tests draw small ones, which
 /// let a small fleet reach every [`ProtocolPath`](crate::ProtocolPath).
@@ -43,6 +44,14 @@ pub struct Tuning {
     pub max_planned_bytes: usize,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
+    /// While at most this many devices have archived entries, every tablet carries all history. In a larger fleet only
+    /// couriers and devices without boards do, and the others carry that of their neighborhood.
+    pub max_small_fleet_size: usize,
+    /// An archive considers training a lexicon once a session has sent this many bytes. On an uplink, a tablet downloads
+    /// its parts once it has received half as many.
+    pub min_lexicon_session_bytes: u64,
+    /// The least text for a lexicon, and the size of its parts.
+    pub lexicon: TrainingLimits,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,
     /// The timers of a session as a whole.
@@ -68,7 +77,7 @@ impl Default for Tuning {
             max_aged_span: 10_000_000,
             first_step_length: 8 << 10,
             min_transfer_gain_bits: 8,
-            max_transfer_length: 32 << 20,
+            max_transfer_length: 128 << 20,
             max_omitted_board_count: 256,
             max_exact_head_count: 128,
             max_push_count: 64,
@@ -78,6 +87,9 @@ impl Default for Tuning {
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
             max_unsummarized_notice_count: 16,
+            max_small_fleet_size: 64,
+            min_lexicon_session_bytes: 32 << 10,
+            lexicon: TrainingLimits::default(),
             link: LinkDurations::DEFAULT,
             meeting: MeetingDurations::DEFAULT,
             turns: TurnDurations::DEFAULT,
@@ -112,6 +124,13 @@ impl Tuning {
             max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
+            max_small_fleet_size: choose(29, [0, default.max_small_fleet_size, 0]),
+            min_lexicon_session_bytes: choose(31, [default.min_lexicon_session_bytes as usize, 0, 512])
+                as u64,
+            lexicon: TrainingLimits {
+                min_token_count: 0,
+                part_word_count: choose(30, [16, default.lexicon.part_word_count, 128]),
+            },
             serve: ServeDurations {
                 min_shared_wait_ms: choose(10, [0, default.serve.min_shared_wait_ms as usize, 0]) as u64,
                 max_urgent_delay_ms: choose(20, [0, default.serve.max_urgent_delay_ms as usize, 100]) as u64,

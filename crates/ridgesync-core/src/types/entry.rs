@@ -181,11 +181,17 @@ impl<'a> EntryRef<'a> {
     }
 
     /// Like [`EntryRef::trim`], with the body in `buffer`.
-    pub fn trim_into(self, buffer: &mut Vec<u8>, mut predicate: impl FnMut(BoardId) -> bool) -> EntryRef<'_> {
+    pub fn trim_into(self, buffer: &mut Vec<u8>, predicate: impl FnMut(BoardId) -> bool) -> EntryRef<'_> {
         buffer.clear();
-        write_header(buffer, false, &SmallVec::<[Dot; 2]>::from_iter(self.list_tags()));
-        write_slices(buffer, self.slices().filter(|(board, _)| predicate(*board)));
+        self.append_trimmed(buffer, predicate);
         EntryRef { dot: self.dot, stamp: self.stamp, body: buffer }
+    }
+
+    /// Appends the body that [`EntryRef::trim`] gives.
+    #[inline]
+    pub(crate) fn append_trimmed(self, output: &mut Vec<u8>, mut predicate: impl FnMut(BoardId) -> bool) {
+        write_header(output, false, &SmallVec::<[Dot; 2]>::from_iter(self.list_tags()));
+        write_slices(output, self.slices().filter(|(board, _)| predicate(*board)));
     }
 
     /// The entry with the same header and other `slices`, which must be ascending by board.

@@ -66,17 +66,22 @@ pub(crate) use implement_keyed_range;
 /// Ranges that are sorted, and neither overlapping nor adjacent. Cloning is O(1), and an operation whose result
 /// equals an operand usually shares that operand's memory.
 #[derive(Clone, Debug, Eq)]
-pub(crate) struct RangeList<R>(Option<Arc<[R]>>);
+pub(crate) struct RangeList<R> {
+    ranges: Option<Arc<[R]>>,
+    /// Each poll of a session compares the sizes of several cuts.
+    member_count: u64,
+}
 
 impl<R> Default for RangeList<R> {
     fn default() -> Self {
-        Self(None)
+        Self { ranges: None, member_count: 0 }
     }
 }
 
 impl<R: PartialEq> PartialEq for RangeList<R> {
     fn eq(&self, other: &Self) -> bool {
-        std::ptr::eq(&self[..], &other[..]) || self[..] == other[..]
+        self.member_count == other.member_count
+            && (std::ptr::eq(&self[..], &other[..]) || self[..] == other[..])
     }
 }
 
@@ -85,7 +90,7 @@ impl<R> Deref for RangeList<R> {
 
     #[inline]
     fn deref(&self) -> &[R] {
-        self.0.as_deref().unwrap_or_default()
+        self.ranges.as_deref().unwrap_or_default()
     }
 }
 
@@ -99,7 +104,7 @@ impl<R: KeyedRange> RangeList<R> {
 
     /// The total length of the ranges.
     pub fn count_members(&self) -> u64 {
-        self.iter().map(|range| range.count_members()).sum()
+        self.member_count
     }
 
     pub fn filter(&self, predicate: impl FnMut(&R) -> bool) -> Self {
@@ -110,6 +115,8 @@ impl<R: KeyedRange> RangeList<R> {
         let (mut ranges, mut others) = (&self[..], &other[..]);
         if std::ptr::eq(ranges, others) {
             return true;
+        } else if self.member_count > other.member_count {
+            return false;
         }
         while let Some(&range) = ranges.first() {
             split_while(&mut others, |candidate| candidate.precedes(range));
@@ -175,10 +182,11 @@ impl<R: KeyedRange> RangeList<R> {
         if other.is_empty() {
             return self.clone();
         }
-        if std::ptr::eq(&self[..], &other[..]) {
+        // Most differences of two cuts are empty, and this test is several times faster than the general case.
+        if self.is_subset(other) {
             return Self::default();
         }
-        let mut ranges = Vec::new();
+        let mut ranges = Vec::with_capacity(self.len());
         self.visit_overlaps(other, |range, overlaps| {
             let mut first = range.first();
             for overlap in overlaps {
@@ -217,8 +225,16 @@ impl<R: KeyedRange> RangeList<R> {
     }
 
     fn from_normalized(ranges: Vec<R>) -> Self {
-        Self((!ranges.is_empty()).then(|| ranges.into()))
+        // A peer's set can have every board id, and so one more member than `u64::MAX`.
+        let member_count = ranges.iter().map(|range| range.count_members()).fold(0, u64::saturating_add);
+        Self { member_count, ranges: (!ranges.is_empty()).then(|| ranges.into()) }
     }
+}
+
+/// The total length of `ranges`.
+#[inline]
+pub(crate) fn count_members<R: KeyedRange>(ranges: &[R]) -> u64 {
+    ranges.iter().map(|range| range.count_members()).sum()
 }
 
 /// Accepts ranges in any order.

@@ -36,7 +36,7 @@ pub struct AlertInfo {
 pub struct AlertCursor {
     end: LogPosition,
     scope: Option<Scope>,
-    revoked_devices: Vec<DeviceId>,
+    revoked_devices: Vec<std::ops::RangeInclusive<DeviceId>>,
 }
 
 impl View {
@@ -52,7 +52,9 @@ impl View {
         let (state, scope) = (&self.0, self.0.get_listed_alert_scope());
         let threads = state.alerts().list_threads(0);
         let threads = sort_threads(threads.filter(|thread| {
-            state.is_alert_listed(thread, &scope) && !(is_unacknowledged && state.is_alert_seen(thread))
+            state.is_alert_listed(thread, &scope)
+                && !self.is_alert_withheld(thread)
+                && !(is_unacknowledged && state.is_alert_seen(thread))
         }));
         let latest = &threads[threads.len().saturating_sub(limit)..];
         (latest.iter().filter_map(|thread| self.describe_alert(thread)).collect(), threads.len())
@@ -61,7 +63,8 @@ impl View {
     /// Those of [`View::list_alerts`] that are new or may have changed since `cursor`, which it advances.
     pub fn list_changed_alerts(&self, cursor: &mut AlertCursor) -> Vec<AlertInfo> {
         let (state, log, scope) = (&self.0, self.0.alerts(), self.0.get_listed_alert_scope());
-        let revoked_devices = self.list_revoked_devices();
+        let revoked_devices =
+            self.notices().filter_map(|signed| signed.notice.get_revoked_devices()).collect();
         let next = AlertCursor { end: log.get_end(), scope: Some(scope.clone()), revoked_devices };
         let previous = std::mem::replace(cursor, next);
         let position = if log.has_prefix(previous.end) { previous.end.position } else { 0 };
@@ -69,7 +72,8 @@ impl View {
             let sender = thread.id().sender();
             !thread.list_records(position).is_empty()
                 || previous.scope.as_ref().is_none_or(|scope| !state.is_alert_listed(thread, scope))
-                || self.is_revoked(sender) && !previous.revoked_devices.contains(&sender)
+                || self.is_revoked(sender)
+                    && !previous.revoked_devices.iter().any(|devices| devices.contains(&sender))
         };
         let is_same_filter =
             (&previous.scope, &previous.revoked_devices) == (&cursor.scope, &cursor.revoked_devices);
@@ -85,12 +89,13 @@ impl View {
         self.0.alerts().get_end().position
     }
 
-    fn list_revoked_devices(&self) -> Vec<DeviceId> {
-        let get_device = |signed: &crate::SignedNotice| match signed.notice {
-            crate::Notice::Revocation { device } => Some(device),
-            _ => None,
-        };
-        self.notices().filter_map(get_device).collect()
+    /// Whether this view's presentation hides the alert `id`.
+    pub fn is_alert_hidden(&self, id: AlertId) -> bool {
+        self.0.alerts().get_thread(id).is_some_and(|thread| self.is_alert_withheld(thread))
+    }
+
+    fn is_alert_withheld(&self, thread: &Thread) -> bool {
+        self.1.is_some() && thread.content().is_some_and(|content| self.present_text(&content.text).is_none())
     }
 
     fn describe_alert(&self, thread: &Thread) -> Option<AlertInfo> {
@@ -101,7 +106,7 @@ impl View {
         Some(AlertInfo {
             id: thread.id(),
             boards: content.boards.iter().collect(),
-            text: content.text.to_string(),
+            text: self.present_text(&content.text)?,
             device_name: describe_device(log, sender),
             sent_at_s: content.sent_at_s,
             acknowledged_by,

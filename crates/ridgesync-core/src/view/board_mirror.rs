@@ -47,6 +47,6 @@ impl View {
     /// [`Replica::open_from_view`](crate::Replica::open_from_view). `None` if there is none, or a record is malformed.
     pub fn decode_board_updates(device: DeviceId, records: &[&[u8]]) -> Option<View> {
         let state = decode_updates(records, convert_board_mirror_record)?;
-        (state.device() == device).then(|| View(Arc::new(state)))
+        (state.device() == device).then(|| View(Arc::new(state), None))
     }
 }

@@ -36,8 +36,14 @@ impl View {
         let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
         let mut listed = HashSet::new();
         (list_recorded_conflicts(&self.0, boards))
+            .filter(|record| self.check_access(record.board).is_ok())
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
-            .map(|record| (record.slot.key(), (record.compute_id(), record.board, record.conflict)))
+            .map(|mut record| {
+                if let Conflict::IgnoredImport { fields, .. } = &mut record.conflict {
+                    self.present_values(record.board, fields.values_mut());
+                }
+                (record.slot.key(), (record.compute_id(), record.board, record.conflict))
+            })
     }
 }
 

@@ -4,6 +4,7 @@ mod alerts;
 mod board_mirror;
 mod conflicts;
 pub(crate) mod devices;
+mod presentation;
 mod recovery;
 mod status;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::alerts::{AlertCursor, AlertInfo};
 pub(crate) use self::conflicts::{list_recorded_conflicts, list_reopened_conflicts};
 pub use self::devices::{DeviceContact, Holders};
+pub use self::presentation::{Presentation, Restriction, Statements, StoredBoard};
 pub use self::status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 use crate::items::{BoardMap, BoardState};
 use crate::state::{KnownCut, State};
@@ -23,7 +25,7 @@ use crate::{
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
 #[derive(Clone, Debug)]
-pub struct View(pub(crate) Arc<State>);
+pub struct View(pub(crate) Arc<State>, pub(crate) Option<Arc<dyn Presentation>>);
 
 /// A board's relation to this device's replica set.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +53,12 @@ pub struct BoardInfo {
     pub closed: bool,
     /// For an active board, [`View::get_current_as_of_s`].
     pub current_as_of_s: Option<u64>,
+    /// The group of a restricted board.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub access_group: Option<String>,
+    /// Whether this device lacks the grant of `access_group`. The board is then absent, and has no name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_forbidden: bool,
 }
 
 /// How far a transaction that was written here has spread.
@@ -92,7 +100,7 @@ impl View {
 
     /// The active boards that clients see.
     pub fn boards(&self) -> &BoardMap {
-        self.0.visibility().client_boards()
+        self.1.as_ref().map_or(self.0.visibility().client_boards(), |presentation| presentation.boards())
     }
 
     /// Whether any board is active or joining, other than those that this device keeps for its peers.
@@ -102,12 +110,17 @@ impl View {
 
     /// The boards that clients have joined, and whose data has not arrived.
     pub fn list_joining_boards(&self) -> BoardSet {
-        self.0.joining().difference(self.0.hidden())
+        let joining = self.0.joining().difference(self.0.hidden());
+        if self.1.is_none() {
+            joining
+        } else {
+            joining.iter().filter(|&board| self.check_access(board).is_ok()).collect()
+        }
     }
 
     /// The items of `board`, or the reason why it cannot be read.
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
-        self.boards().get(&board).map_or_else(|| self.0.get_board(board), Ok)
+        self.boards().get(&board).map_or_else(|| self.check_access(board).and(self.0.get_board(board)), Ok)
     }
 
     /// Every board that this device knows of, ascending by id.
@@ -127,8 +140,8 @@ impl View {
     }
 
     /// The latest name of the board `id` that this device has heard of. An active board shows it once the rename is visible.
-    pub fn get_latest_board_name(&self, id: BoardId) -> Option<&str> {
-        self.0.get_latest_name(id)
+    pub fn get_latest_board_name(&self, id: BoardId) -> Option<String> {
+        self.present_text(self.0.get_latest_name(id)?)
     }
 
     fn describe_board(&self, id: BoardId, current_as_of_s: Option<u64>) -> BoardInfo {
@@ -137,7 +150,8 @@ impl View {
             Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
             Err(_) => BoardStatus::Absent,
         };
-        let name = self.0.get_board_name(id).map(str::to_owned);
+        let (name, restriction) =
+            (self.0.get_board_name(id).and_then(|name| self.present_text(name)), self.find_restriction(id));
         let current_as_of_s = current_as_of_s.filter(|_| state == BoardStatus::Active);
         BoardInfo {
             id,
@@ -145,6 +159,8 @@ impl View {
             state,
             closed: matches!(self.0.find_closed_value(id), Some((_, true))),
             current_as_of_s,
+            is_forbidden: restriction.as_ref().is_some_and(|restriction| restriction.is_forbidden),
+            access_group: restriction.map(|restriction| restriction.access_group),
         }
     }
 

@@ -25,6 +25,9 @@ pub struct ReplicaStatus {
     pub held_back_count: u64,
     /// The same for each active board that has any.
     pub held_back_counts: BTreeMap<BoardId, u64>,
+    /// The part of `held_back_count` that is known to be archived. Only that part has a limit.
+    #[serde(default)]
+    pub archived_held_back_count: u64,
     /// Transactions on active boards in a step whose download has not finished.
     pub partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
@@ -114,6 +117,7 @@ impl View {
             joining_boards: state.joining().difference(state.hidden()).iter().collect(),
             held_back_count: held_back.count,
             held_back_counts: held_back.counts_by_board,
+            archived_held_back_count: held_back.archived_count,
             partial_step_count,
             blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
             missing_count: missing.count_dots(),
@@ -167,7 +171,7 @@ impl View {
     }
 
     /// The entries that this device neither shows nor holds whole, although peers count them as archived or an
-    /// entry in the log follows them. Also the damaged ones that keep an archive from translating its log.
+    /// entry in the log follows them. Also the damaged ones that keep an archive from replacing its boards.
     pub(crate) fn find_missing(&self, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
         let state = &self.0;
         let waiting = state.whole().difference(state.visible());
@@ -178,7 +182,7 @@ impl View {
             )
         })?;
         let unknown = state.archived().union(&DotSet::from_prefixes(required)).difference(state.visible());
-        Ok(unknown.difference(&waiting).union(&state.find_translation_gaps()))
+        Ok(unknown.difference(&waiting).union(&state.find_blocking_gaps()))
     }
 
     /// Returns the held-back transactions, and the count of those in unfinished steps.

@@ -1,5 +1,6 @@
 //! Tests of `ridgesync_core::items` through its public interface.
 
+mod blob_references;
 mod board_diffs;
 mod conflicts;
 mod expiry;

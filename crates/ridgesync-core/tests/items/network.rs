@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError,
-    ProvisionalSlots, TaskIndex, Value, build_repair_with_limit, build_restoration, build_slices,
-    coalesce_entries, collect_slices, compress_paths, list_current_conflicts, needs_restoration, parse_slice,
-    validate_slice,
+    ProvisionalSlots, TaskIndex, Value, build_provisional_restoration, build_repair_with_limit,
+    build_restoration, build_slices, coalesce_entries, collect_slices, compress_paths,
+    list_current_conflicts, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -45,6 +45,8 @@ pub struct Device {
     searched_count: usize,
     /// Whether its boards have applied an untranslated operation.
     pub is_provisional: bool,
+    /// Whether its present peer sends the translation of each entry that has one.
+    pub receives_translations: bool,
     pub provisional_slots: ProvisionalSlots,
 }
 
@@ -72,6 +74,7 @@ impl Network {
             last_stamp: Stamp::ZERO,
             searched_count: 0,
             is_provisional: false,
+            receives_translations: false,
             provisional_slots: ProvisionalSlots::default(),
         });
         Self {
@@ -127,7 +130,8 @@ impl Network {
             if device.applied.insert(index) {
                 let entry = &self.log[index];
                 device.last_stamp = device.last_stamp.max(entry.stamp);
-                for (board, slice) in &entry.slices {
+                let translated = entry.translated.as_ref().filter(|_| device.receives_translations);
+                for (board, slice) in translated.unwrap_or(&entry.slices) {
                     if let Some(state) = device.boards.get_mut(board) {
                         state.apply_slice(*board, entry.stamp, slice);
                     }
@@ -318,22 +322,28 @@ impl Network {
     }
 
     fn build_next_restoration(&self, device: usize) -> Slices {
-        let Device { boards, applied, has_complete_log: true, .. } = &self.devices[device] else {
+        let Device { boards, applied, has_complete_log, is_archive, .. } = &self.devices[device];
+        if !has_complete_log && !is_archive {
             return Vec::new();
-        };
+        }
         let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
         let incomplete = slots.filter(|(board, slot)| needs_restoration(boards, *board, slot));
         let mut restorations = incomplete.map(|(board, slot)| {
-            let mut log = Vec::new();
+            let (mut log, is_provisional) = (Vec::new(), slot.is_provisional(board));
             for &index in applied {
                 let (entry, dot) = (&self.log[index], Dot { sequence: index as u32, ..Dot::default() });
                 for (board, slice) in entry.translated.as_ref().unwrap_or(&entry.slices) {
-                    let operations = parse_slice(slice).filter(|other| other.key() == slot.key());
+                    let operations = parse_slice(slice).filter(|other| {
+                        other.key() == slot.key() || (is_provisional && other.item == slot.id_bytes())
+                    });
                     log.extend(
                         operations
                             .map(|other| LoggedOperation::new(*board, entry.stamp, other).with_dot(dot)),
                     );
                 }
+            }
+            if is_provisional {
+                return build_provisional_restoration((board, slot), &log);
             }
             build_restoration(boards, (board, slot.key()), &log, ridgesync_core::items::LogExtent::Complete)
                 .slices

@@ -25,7 +25,11 @@ enum Workload {
     ConcurrentWithCreates,
     /// The devices start with release 0.3, and upgrade one by one.
     ConcurrentAcrossUpgrade,
-    /// Like the former, with two tasks that release 0.3 created with one id, stamp and content. One moves among the odd
+    /// Like the former, with an archive that translates only at the end, as on a full disk. With an odd seed, a tablet does at once.
+    DeferredTranslation,
+    /// Like the former, with an archive that can translate at times, and then expires deleted tasks.
+    InterruptedTranslation,
+    /// Like `ConcurrentAcrossUpgrade`, with two tasks that release 0.3 created with one id, stamp and content. One moves among the odd
     /// boards and one among the even. The archive is never lost.
     TwinsAcrossUpgrade,
     /// Also creates the id on any board, under both releases. Items without a birth can merge, so only the outcome is
@@ -114,6 +118,11 @@ fn list_versions(slot: &Slot, board: BoardId) -> Versions {
     fields.map(|field| (field.name.to_vec(), field.stamp)).collect()
 }
 
+/// A task of release 0.3 is recorded without the birth that translation gives it.
+fn get_recorded_birth(birth: Birth) -> Birth {
+    if birth.is_from_earlier_release() { Birth::Unknown } else { birth }
+}
+
 fn is_reserved(name: &[u8]) -> bool {
     name.starts_with(b"\0")
 }
@@ -143,7 +152,11 @@ impl Execution {
             matches!(workload, Workload::ConcurrentWithExpiry | Workload::ConcurrentWithCreatesAndExpiry);
         let has_twins = workload == Workload::TwinsAcrossUpgrade;
         let has_namesakes = has_twins || workload == Workload::ReusedAcrossUpgrade;
-        let keeps_archive = has_expiry || has_namesakes;
+        let is_deferred =
+            matches!(workload, Workload::DeferredTranslation | Workload::InterruptedTranslation);
+        let keeps_archive = has_expiry || has_namesakes || is_deferred;
+        let whole_tablet = is_deferred.then_some(replica_sets.len());
+        replica_sets.extend(whole_tablet.map(|_| boards.clone()));
         let archive = (transport == Transport::CoalescedSteps || keeps_archive).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
@@ -151,9 +164,13 @@ impl Execution {
             network.max_uniform_length = 0;
         }
         network.devices.iter_mut().for_each(|device| {
-            device.is_released = has_namesakes || workload == Workload::ConcurrentAcrossUpgrade
+            device.is_released = has_namesakes || is_deferred || workload == Workload::ConcurrentAcrossUpgrade
         });
         archive.into_iter().for_each(|archive| network.make_archive(archive));
+        if let Some((tablet, archive)) = whole_tablet.zip(archive) {
+            network.devices[tablet].has_complete_log = seed % 2 == 1;
+            network.devices[archive].has_complete_log = false;
+        }
         let mut execution = Self {
             network,
             workload,
@@ -175,6 +192,17 @@ impl Execution {
             }
             execution.run_step(device);
             execution.judge_device(device)?;
+            if is_deferred {
+                execution.change_source(device, Some(device) == archive);
+                execution.judge_device(device)?;
+            }
+            if let Some(archive) = archive.filter(|_| is_deferred) {
+                execution.run_step(archive);
+                execution.judge_device(archive)?;
+            }
+            if let Some(archive) = archive.filter(|_| workload == Workload::InterruptedTranslation) {
+                execution.toggle_translation(archive)?;
+            }
             if let Some(archive) = archive.filter(|_| has_expiry) {
                 execution.run_expiry_step(archive)?;
             }
@@ -183,6 +211,9 @@ impl Execution {
                 check(execution.network.is_deterministic(device), Failure::Nondeterministic)?;
                 execution.judge_device(device)?;
             }
+        }
+        if let Some(archive) = archive {
+            execution.network.devices[archive].has_complete_log = true;
         }
         execution.network.devices.truncate(archive.filter(|_| !keeps_archive).unwrap_or(usize::MAX));
         (0..execution.network.devices.len()).for_each(|device| execution.network.upgrade(device));
@@ -230,6 +261,30 @@ impl Execution {
         self.commit(device, operation);
     }
 
+    /// Chooses whether `device` gets translated entries from now on. A tablet may also join one of its boards again.
+    fn change_source(&mut self, device: usize, is_archive: bool) {
+        let (rng, network) = (&mut self.rng, &mut self.network);
+        if network.devices[device].is_released {
+            return;
+        }
+        network.devices[device].receives_translations = rng.random_bool(0.5);
+        if !is_archive && rng.random_bool(0.2) {
+            let board = *network.devices[device].boards.keys().choose(rng).unwrap();
+            network.rejoin_board(device, board, rng.random_bool(0.5));
+        }
+    }
+
+    /// Chooses whether `archive` can translate from now on. If so, it may expire slots.
+    fn toggle_translation(&mut self, archive: usize) -> Result<(), Failure> {
+        let Device { has_complete_log, is_released, .. } = &mut self.network.devices[archive];
+        *has_complete_log = self.rng.random_bool(0.5);
+        if *is_released || !*has_complete_log {
+            return Ok(());
+        }
+        self.network.deliver(archive, 0);
+        self.run_expiry_step(archive)
+    }
+
     /// Also checks that devices with equal entries show the same.
     fn run_expiry_step(&mut self, archive: usize) -> Result<(), Failure> {
         let (rng, network) = (&mut self.rng, &mut self.network);
@@ -238,14 +293,15 @@ impl Execution {
             if let Some(entry) = network.expire_slots(archive) {
                 for operation in network.log[entry].slices.iter().flat_map(|(_, slice)| parse_slice(slice)) {
                     let absent = operation.effect.content().unwrap().absent.iter();
+                    let birth = get_recorded_birth(operation.birth);
                     self.expired_versions
-                        .extend(absent.map(|field| (operation.birth, field.name.to_vec(), field.stamp)));
+                        .extend(absent.map(|field| (birth, field.name.to_vec(), field.stamp)));
                 }
             }
         }
-        for Device { boards, applied, .. } in
-            self.network.devices.iter().filter(|_| self.network.log.len() <= 64)
-        {
+        // Provisional boards also depend on the form of their entries.
+        let is_compared = self.network.log.len() <= 64 && self.workload != Workload::InterruptedTranslation;
+        for Device { boards, applied, .. } in self.network.devices.iter().filter(|_| is_compared) {
             let entries = applied.iter().map(|index| 1 << index).sum();
             for (&board, state) in boards {
                 let read = (state.content_hash(), state.pending_tasks().map(|(_, task)| task).collect());
@@ -279,8 +335,8 @@ impl Execution {
             Ok(stamp) => stamp,
             Err(error) => return assert_eq!(error.code(), "item_exists"),
         };
-        let birth = parse_slice(&self.network.log[entry].slices[0].1).next().unwrap().birth;
-        let birth = if birth.is_from_earlier_release() { Birth::Unknown } else { birth };
+        let birth =
+            get_recorded_birth(parse_slice(&self.network.log[entry].slices[0].1).next().unwrap().birth);
         let parent =
             previous.as_ref().and_then(|slot| slot.parse().location()).map(|key| (key.stamp, key.board));
         let mut versions = previous.map(|slot| list_versions(&slot, board)).unwrap_or_default();
@@ -498,6 +554,14 @@ impl Execution {
     }
 }
 
+/// The first seeds that fail with `configuration`.
+fn list_failures(seed_count: u64, configuration: (Workload, Transport, RepairForm)) -> Vec<(u64, Failure)> {
+    let find_failure =
+        |seed| Some((seed, Execution::run(seed, configuration).and_then(Execution::judge_outcome).err()?));
+    let seeds = (0..seed_count).chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10);
+    seeds.filter_map(find_failure).take(10).collect()
+}
+
 fn assert_no_failures(seed_count: u64, form: RepairForm) {
     let workloads = [
         Workload::Sequential,
@@ -513,16 +577,7 @@ fn assert_no_failures(seed_count: u64, form: RepairForm) {
         for workload in workloads {
             for transport in [Transport::Entries, Transport::CoalescedSteps] {
                 scope.spawn(move || {
-                    let find_failure = |seed| {
-                        Some((
-                            seed,
-                            Execution::run(seed, (workload, transport, form))
-                                .and_then(Execution::judge_outcome)
-                                .err()?,
-                        ))
-                    };
-                    let seeds = (0..seed_count).chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10);
-                    let failures: Vec<_> = seeds.filter_map(find_failure).take(10).collect();
+                    let failures = list_failures(seed_count, (workload, transport, form));
                     assert_eq!(failures, [], "{workload:?}, {transport:?}");
                 });
             }
@@ -597,5 +652,14 @@ fn undoing_later_slices_gives_the_tallies_of_any_earlier_cut() {
                 assert_eq!((tallies.slice_count > 0).then_some(tallies), expected, "seed {seed}");
             }
         }
+    }
+}
+
+#[test]
+fn an_archive_that_cannot_translate_shows_one_copy_with_every_edit() {
+    let seed_count = std::env::var("RIDGESYNC_SEED_COUNT").map_or(1_000, |count| count.parse().unwrap());
+    for workload in [Workload::DeferredTranslation, Workload::InterruptedTranslation] {
+        let failures = list_failures(seed_count, (workload, Transport::Entries, RepairForm::Uniform));
+        assert_eq!(failures, [], "{workload:?}");
     }
 }

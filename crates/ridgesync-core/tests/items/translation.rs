@@ -2,7 +2,7 @@
 
 use ridgesync_core::items::{ProvisionalSlots, Translator, WriteOffs, parse_slice, validate_slice};
 use ridgesync_core::store::{Store, StoreReader};
-use ridgesync_core::{Dot, DotSet, Entry, MemoryStore, WriterId};
+use ridgesync_core::{BoardId, Dot, DotSet, Entry, MemoryStore, WriterId};
 
 use crate::network::{LoggedEntry, Network, Slices, replay_entries};
 
@@ -16,7 +16,13 @@ impl Network {
         }
         for round_index in (0..).take_while(|_| device.is_provisional) {
             assert!(round_index < 8, "relabelings do not end: {:?}", device.boards);
-            let relabelings = device.provisional_slots.list_relabelings(&device.boards);
+            let relabelings = device.provisional_slots.list_relabelings(&device.boards, |board, filter| {
+                device.applied.iter().map(|&index| &self.log[index]).any(|entry| {
+                    let slices = entry.slices.iter().filter(|(other, _)| *other == board);
+                    let mut operations = slices.flat_map(|(_, slice)| parse_slice(slice));
+                    operations.any(|operation| filter(&operation, operation.get_stamp(entry.stamp), false))
+                })
+            });
             if relabelings.is_empty() {
                 break;
             }
@@ -38,6 +44,20 @@ impl Network {
             device.boards.keys().map(|&board| (board, replay_entries(entries.clone(), board))).collect();
         device.provisional_slots = ProvisionalSlots::default();
         assert!(device.provisional_slots.find_changes(&device.boards).0.is_empty(), "{:?}", device.boards);
+    }
+
+    /// Makes the device `index` leave `board` and join it again, from a snapshot that is provisional unless `is_translated`.
+    pub fn rejoin_board(&mut self, index: usize, board: BoardId, is_translated: bool) {
+        if is_translated {
+            self.translate_entries(index);
+        }
+        let get_entry = |&index: &usize| {
+            let entry = self.log[index].clone();
+            LoggedEntry { translated: entry.translated.filter(|_| is_translated), ..entry }
+        };
+        let entries = Vec::from_iter(self.devices[index].applied.iter().map(get_entry));
+        self.devices[index].boards.insert(board, replay_entries(&entries, board));
+        self.deliver(index, 0);
     }
 
     /// Translates the entries of `device`, and checks that every device gets the same result. An odd device has received

@@ -4,7 +4,7 @@ use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::BoardId;
 use ridgesync_core::items::limits::MAX_NAME_LENGTH;
-use ridgesync_core::items::{Conflict, Effect, Location, TaskIndex, build_repair, parse_slice};
+use ridgesync_core::items::{Conflict, Effect, Location, Operation, TaskIndex, build_repair, parse_slice};
 use serde_json::{Value, json};
 
 use crate::network::*;
@@ -392,4 +392,185 @@ fn a_mark_without_a_slice_on_its_board_keeps_the_link_to_a_later_move() {
         }
         assert_eq!([Y, Z].map(|board| read_task(&network, 0, board)), [json!(null), json!({"a": 2})]);
     }
+}
+
+/// Task 1 is created on X and task 2 on W, in either order. Device 1 then commits `arrival`, while device 2 commits `departure`, in
+/// either order. Returns the four networks after the upgrade. Device 3 stores X, Y and Z, and has all entries.
+fn list_concurrent_namesakes(arrival: &[Operation], departure: &[Operation]) -> Vec<Network> {
+    let create_network = |(create_rotation, move_rotation)| {
+        let mut network = create_released_network(&[&[X, Y, Z, W], &[X, Z, W], &[X, Y], &[X, Y, Z], &[Y]]);
+        network.make_archive(0);
+        let mut creates = [(2, create_task(X, "t", &[("a", 1)])), (1, create_task(W, "t", &[("a", 2)]))];
+        creates.rotate_left(create_rotation);
+        creates.into_iter().for_each(|(device, create)| _ = network.commit(device, &[create]));
+        let mut commits = [(1, arrival), (2, departure)];
+        commits.rotate_left(move_rotation);
+        for (device, operations) in commits {
+            operations.chunks(1).for_each(|operation| _ = network.commit(device, operation));
+        }
+        network.deliver_all();
+        (3..5).for_each(|device| network.upgrade(device));
+        network
+    };
+    [(0, 0), (0, 1), (1, 0), (1, 1)].map(create_network).into()
+}
+
+#[test]
+fn a_provisional_task_stays_apart_from_a_namesake_that_has_concurrently_reached_its_former_board() {
+    let arrival = [set_field(W, "t", "b", Some(2)), move_task(W, "t", X), move_task(X, "t", Z)];
+    for (length, board) in [(2, X), (3, Z)] {
+        for mut network in list_concurrent_namesakes(&arrival[..length], &[move_task(X, "t", Y)]) {
+            network.repair(3);
+            (0..network.log.len()).for_each(|index| network.deliver(4, index));
+            for device in 3..5 {
+                let task = read_task(&network, device, Y);
+                assert!(task == json!({"a": 1}) || task == json!([{"a": 1}, ["b"]]), "{task}");
+            }
+            upgrade_all(&mut network);
+            network.deliver_until_converged();
+            let expected = [json!({"a": 1}), json!({"a": 2, "b": 2})];
+            assert_eq!([Y, board].map(|board| read_task(&network, 3, board)), expected);
+        }
+    }
+}
+
+#[test]
+fn the_arrival_of_a_namesake_makes_a_provisional_task_pending_only_if_it_may_be_a_return() {
+    let networks = list_concurrent_namesakes(&[move_task(W, "t", X)], &[move_task(X, "t", Y)]);
+    networks[..3].iter().for_each(|network| assert_eq!(read_task(network, 3, Y), json!({"a": 1})));
+    // With the earlier create and the later move, task 2 leaves the same slot on X as a return of task 1 would.
+    assert_eq!(read_task(&networks[3], 3, Y), json!([{"a": 1}, []]));
+}
+
+#[test]
+fn an_edit_in_a_slot_of_two_provisional_tasks_makes_the_one_that_has_left_pending() {
+    let arrival = [set_field(W, "t", "a", Some(3)), move_task(W, "t", X)];
+    for mut network in list_concurrent_namesakes(&arrival, &[move_task(X, "t", Y)]) {
+        assert_eq!(read_task(&network, 3, Y), json!([{}, ["a"]]));
+        upgrade_all(&mut network);
+        network.deliver_until_converged();
+        assert_eq!([Y, X].map(|board| read_task(&network, 3, board)), [json!({"a": 1}), json!({"a": 3})]);
+    }
+}
+
+#[test]
+fn a_provisional_task_is_pending_if_a_concurrent_create_or_delete_may_apply_to_it() {
+    for has_delete in [false, true] {
+        let mut network = create_released_network(&[&[X, Y, W], &[X, W], &[X, Y]]);
+        network.make_archive(0);
+        network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+        if has_delete {
+            network.deliver_all();
+        }
+        network.commit(0, &[move_task(X, "t", Y)]);
+        if has_delete {
+            network.commit(1, &[delete_item(X, "t")]);
+            network.commit(0, &[create_task(W, "t", &[("a", 2)])]);
+            network.commit(0, &[move_task(W, "t", X)]);
+            network.commit(0, &[delete_item(X, "t")]);
+        } else {
+            network.commit(1, &[create_task(X, "t", &[("a", 2)])]);
+        }
+        network.deliver_all();
+        network.upgrade(2);
+        assert_eq!(network.devices[2].boards[&Y].pending_tasks().count(), 1, "has_delete {has_delete}");
+        upgrade_all(&mut network);
+        network.deliver_until_converged();
+        assert_eq!(read_task(&network, 2, Y), json!(null));
+    }
+}
+
+#[test]
+fn a_late_move_of_release_0_3_removes_a_task_with_a_proven_birth_after_a_namesake_has_arrived() {
+    let mut network = create_released_network(&[&[X, Y, W], &[X, W], &[X, Y], &[X, Y]]);
+    network.make_archive(0);
+    network.commit(2, &[create_task(X, "t", &[("a", 1)])]);
+    network.commit(1, &[create_task(W, "t", &[("a", 2)])]);
+    network.commit(1, &[move_task(W, "t", X)]);
+    network.commit(2, &[move_task(X, "t", Y)]);
+    network.upgrade(3);
+    (0..4).for_each(|index| network.deliver(3, index));
+    assert_eq!([X, Y].map(|board| read_task(&network, 3, board)), [json!(null), json!({"a": 1})]);
+    upgrade_all(&mut network);
+    network.deliver_until_converged();
+    assert_eq!([X, Y].map(|board| read_task(&network, 3, board)), [json!({"a": 2}), json!({"a": 1})]);
+}
+
+#[test]
+fn only_an_edit_of_release_0_3_that_can_be_on_either_of_two_tasks_makes_their_id_pending() {
+    // The edit of the task that was created on X is at the log index 2, and the move at 3.
+    for (before_upgrade, after_upgrade, expected) in
+        [(&[0, 1, 2][..], &[3][..], (2, 0)), (&[0, 1], &[3, 2], (0, 1))]
+    {
+        let mut network = create_released_network(&[&[X, W], &[X, W], &[X], &[X]]);
+        network.make_archive(0);
+        network.commit(1, &[create_task(W, "t", &[("a", 1)])]);
+        network.commit(2, &[create_task(X, "t", &[("a", 2)])]);
+        network.commit(2, &[set_field(X, "t", "b", Some(3))]);
+        network.commit(1, &[move_task(W, "t", X)]);
+        before_upgrade.iter().for_each(|&index| network.deliver(3, index));
+        network.upgrade(3);
+        after_upgrade.iter().for_each(|&index| network.deliver(3, index));
+        let count_tasks = |network: &Network| {
+            let state = &network.devices[3].boards[&X];
+            (state.items(X).count(), state.pending_tasks().count())
+        };
+        assert_eq!(count_tasks(&network), expected);
+        for id in Vec::from_iter(network.devices[3].boards[&X].items(X).map(|(id, _)| id.to_owned())) {
+            network.commit(3, &[set_field(X, &id, "c", Some(4))]);
+        }
+        assert_eq!(count_tasks(&network), expected);
+        upgrade_all(&mut network);
+        network.deliver_until_converged();
+        assert_eq!(count_tasks(&network), (2, 0));
+    }
+}
+
+#[test]
+fn an_untranslated_edit_of_two_merged_tasks_shows_on_the_task_that_translation_chooses() {
+    for (is_one_transaction, first_mover) in [(false, 1), (false, 2), (true, 1), (true, 2)] {
+        let mut network = create_released_network(&[&[X, Y, Z], &[X, Z], &[Y, Z], &[Z]]);
+        network.make_archive(0);
+        let creates = [create_task(X, "t", &[("a", 1)]), create_task(Y, "t", &[("a", 2)])];
+        creates
+            .chunks(1 + usize::from(is_one_transaction))
+            .for_each(|creates| _ = network.commit(0, creates));
+        network.deliver_all();
+        for mover in [first_mover, 3 - first_mover] {
+            network.commit(mover, &[move_task([X, Y][mover - 1], "t", Z)]);
+        }
+        network.deliver_all();
+        upgrade_all(&mut network);
+        network.replace_provisional_boards(1);
+        network.commit(3, &[set_field(Z, "t", "b", Some(3))]);
+        for device in 0..2 {
+            network.deliver(device, network.log.len() - 1);
+            let items = network.devices[device].boards[&Z].items(Z);
+            let mut tasks = Vec::from_iter(items.map(|(_, item)| json!(item.fields)));
+            tasks.sort_by_key(Value::to_string);
+            assert_eq!(
+                tasks,
+                [json!({"a": 1}), json!({"a": 2, "b": 3})],
+                "{is_one_transaction}, {first_mover}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_archive_that_cannot_translate_repairs_an_edit_after_concurrent_moves() {
+    let mut network = create_released_network(&[&[X, Y, Z], &[X, Y], &[X, Z]]);
+    network.make_archive(0);
+    network.devices[0].has_complete_log = false;
+    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+    network.deliver_all();
+    network.commit(1, &[move_task(X, "t", Y)]);
+    network.commit(2, &[move_task(X, "t", Z)]);
+    (1..3).for_each(|index| network.deliver(0, index));
+    // X is then neither due nor linked from Y or Z.
+    network.repair(0);
+    upgrade_all(&mut network);
+    network.commit(1, &[set_field(Y, "t", "a", Some(2))]);
+    network.deliver(0, network.log.len() - 1);
+    assert_eq!(read_task(&network, 0, Z), json!({"a": 2}));
 }

@@ -205,7 +205,7 @@ fn the_snapshots_of_a_stale_crew_mate_keep_no_later_ones_out_of_a_relay() {
 }
 
 #[test]
-fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
+fn a_stale_tablet_gives_a_small_relay_no_snapshots_while_it_hears_from_an_archive() {
     for (day_count, expected_count) in [(0, None), (5, Some(0))] {
         let mut fleet = Fleet::new(&["*", "ABZ", "AB"]);
         let (relay, joiner) = (fleet.add_device("Z"), fleet.add_device("A"));
@@ -217,6 +217,7 @@ fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
         }
         // The relay loses what it carried, but the tablet has learned that it is stale.
         fleet.replicas[relay] = fleet.open_replica(relay, false, Default::default());
+        fleet.set_relay_budget(relay, 16 << 20);
         assert!(fleet.get_status(CREW[0]).needs_snapshots);
         (0..day_count).for_each(|_| fleet.pass_day());
         for peer in [joiner, CREW[0], joiner] {

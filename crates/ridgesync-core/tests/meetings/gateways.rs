@@ -340,14 +340,12 @@ fn a_relay_carries_the_requests_of_its_live_peers_once_it_has_room() {
     complete_excess_joins(0);
 }
 
-/// An expected failure: journal/bugs/joins.md#live-relay-drops-excess-joins.
 #[test]
-#[should_panic(expected = "open joins")]
 fn a_relay_carries_the_requests_that_its_live_peers_forward_once_it_has_room() {
     complete_excess_joins(2);
 }
 
-fn create_live_network(fleet: Fleet) -> Network {
+pub fn create_live_network(fleet: Fleet) -> Network {
     let configure = |config: SessionConfig| SessionConfig {
         is_live: true,
         is_metered: config.round_trip_ms == SATELLITE_ROUND_TRIP_MS,

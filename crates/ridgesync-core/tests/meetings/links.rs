@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig, Work};
+use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig, UnansweredProbe, Work};
 
 use crate::fleet::Fleet;
 
@@ -45,6 +45,10 @@ pub struct Link {
 impl Link {
     pub fn get_dialer_progress(&self) -> Progress {
         self.sessions[0].progress()
+    }
+
+    pub fn get_dialer_probe(&self) -> Option<UnansweredProbe> {
+        self.sessions[0].get_unanswered_probe()
     }
 
     /// The delivered bytes and those in flight.

@@ -54,6 +54,27 @@ fn a_relay_with_a_full_neighborhood_carries_a_request_for_the_boards_that_it_kno
     assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
 }
 
+#[test]
+fn a_relay_with_a_full_neighborhood_carries_a_request_for_a_board_whose_name_it_lacks() {
+    let (archive, relay) = (0, 1);
+    let mut fleet = Fleet::new(&["*", "Z"]);
+    let creator = fleet.add_device("A");
+    fleet.run_meeting(creator, archive, false);
+    let mut joiner = 0;
+    // The ids of the last request that no board has precede the id of A.
+    for (id_creator, replica_set) in [(100, ""), (101, ""), (0, "A")] {
+        joiner = fleet.add_device(replica_set);
+        let boards = Vec::from_iter((1..250_000).map(|index| BoardId::new(DeviceId(id_creator), index)));
+        fleet.replicas[joiner].change_replica_set(&boards, &[]).unwrap();
+        fleet.flush(joiner);
+        fleet.run_meeting(joiner, relay, true);
+    }
+    for peer in [archive, joiner] {
+        fleet.run_meeting(relay, peer, true);
+    }
+    assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
+}
+
 fn set_closed(fleet: &mut Fleet, device: usize, closed: bool) {
     let update = BoardUpdate { name: None, closed: Some(closed) };
     fleet.replicas[device].update_board(fleet.boards[&'A'], update, None, fleet.now).unwrap();

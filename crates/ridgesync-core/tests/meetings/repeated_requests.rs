@@ -2,6 +2,7 @@
 
 mod base_snapshots;
 mod fetched_history;
+mod log_gaps;
 mod random_histories;
 mod redirections;
 

@@ -1,7 +1,7 @@
 //! Catch-ups from an archive on slow links: interrupted, many at once, and by a crew.
 
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{DeviceId, Hub, Replica, ReplicaConfig};
+use ridgesync_core::{DeviceId, Hub, ProtocolPath, Replica, ReplicaConfig, SessionConfig, Work};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -125,8 +125,8 @@ fn repairs_are_archived_early_in_a_catch_up_and_outlive_the_archive() {
 }
 
 #[test]
-fn an_interrupted_catch_up_takes_only_one_share_of_a_backlog_of_repairs() {
-    let mut network = create_backlog(["AY"; 3]);
+fn an_interrupted_catch_up_takes_only_one_share_of_a_backlog_on_other_boards() {
+    let mut network = create_backlog(["A"; 3]);
     network.fleet.restart(2);
     create_repairs(&mut network.fleet, 80);
     (0..3).for_each(|_| interrupt_meeting(&mut network, 2, 20_000));
@@ -134,24 +134,50 @@ fn an_interrupted_catch_up_takes_only_one_share_of_a_backlog_of_repairs() {
 }
 
 #[test]
-fn simultaneous_catch_ups_divide_a_backlog_of_repairs() {
+fn a_backlog_of_repairs_fills_only_the_first_of_several_short_meetings() {
     let mut network = create_backlog(["AY"; 3]);
-    create_repairs(&mut network.fleet, 60);
+    network.fleet.restart(2);
+    // The view of this meeting adds nothing to the later ones.
+    network.meet_archive(2);
+    (2_300..4_600).for_each(|index| network.fleet.create_large_item(AUTHOR, 'A', &index.to_string(), 1, 60));
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    create_repairs(&mut network.fleet, 400);
+    interrupt_meeting(&mut network, 2, 20_000);
+    let unarchived_count = count_unarchived(&network.fleet);
+    assert!((200..400).contains(&unarchived_count), "unarchived_count {unarchived_count}");
+    for _ in 0..3 {
+        let count_visible = |network: &Network| network.fleet.replicas[2].view().visible_cut().count_dots();
+        let visible_count = count_visible(&network);
+        interrupt_meeting(&mut network, 2, 20_000);
+        assert!(count_visible(&network) > visible_count);
+        assert_eq!(count_unarchived(&network.fleet), unarchived_count);
+    }
+    network.meet_archive(2);
+    assert_current(&network.fleet, 2, "AY");
+}
+
+#[test]
+fn simultaneous_catch_ups_divide_a_backlog_of_repairs_and_write_none() {
+    let mut network = create_backlog(["AY"; 3]);
+    create_repairs(&mut network.fleet, 600);
     network.restart_archive();
     TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
-    network.run_until(400, |network| network.links.iter().all(|link| link.byte_count > 20_000));
-    assert_eq!(count_unarchived(&network.fleet), 60 - 3 * 8);
-
-    // Live sessions go on until they have all repairs.
-    let expected = network.fleet.hash_board(ARCHIVE, 'Y');
-    network.run_until(400, |network| {
-        TABLETS.iter().all(|&tablet| network.fleet.hash_board(tablet, 'Y') == expected)
-    });
+    network.run_until(400, |network| count_unarchived(&network.fleet) <= 48);
+    // A repair has 300 bytes of random letters.
+    let byte_counts = Vec::from_iter(network.links.iter().map(|link| link.byte_count));
+    assert!(byte_counts.iter().all(|count| *count < 600 * 400 / 3), "{byte_counts:?}");
+    network.run_until(400, |network| network.links.iter().all(|link| link.get_dialer_progress().is_current));
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::RepairsDeferred), 0);
+    for tablet in TABLETS {
+        assert_current(&network.fleet, tablet, "AY");
+        assert_eq!(network.fleet.get_status(tablet).repair_count, 0);
+    }
 }
 
 #[test]
 fn a_share_of_repairs_counts_only_after_the_shares_before_it() {
-    let mut network = create_backlog(["AY"; 3]);
+    let mut network = create_backlog(["A"; 3]);
+    network.fleet.restart(2);
     create_repairs(&mut network.fleet, 60);
     TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
     network.run_until(400, |network| network.links.iter().all(|link| link.byte_count > 1_000));
@@ -161,6 +187,91 @@ fn a_share_of_repairs_counts_only_after_the_shares_before_it() {
     network.links.clear();
     interrupt_meeting(&mut network, 2, 20_000);
     assert_eq!(count_unarchived(&network.fleet), 60 - 3 * 8);
+}
+
+#[test]
+fn the_share_of_a_stalled_link_goes_to_another_tablet() {
+    let mut network = create_backlog(["AY"; 3]);
+    create_repairs(&mut network.fleet, 200);
+    network.dial_archive(2);
+    network.run_until(400, |network| network.links[0].count_written_bytes() > 10_000);
+    network.links[0].is_stalled = true;
+    network.dial_archive(3);
+    network.run_until(400, |network| count_unarchived(&network.fleet) <= 48);
+    let elapsed_ms = network.fleet.now.monotonic_ms;
+    assert!(elapsed_ms < 8_000, "elapsed_ms {elapsed_ms}");
+}
+
+#[test]
+fn a_response_ends_at_the_view_before_a_later_backlog() {
+    let mut network = create_backlog(["AY"; 3]);
+    network.fleet.now.wall_s += 100;
+    network.dial_archive(2);
+    network.links[0].allow_listener_work(None);
+    network.run_for(1_000);
+    let expected_time_s = network.fleet.now.wall_s;
+    network.fleet.now.wall_s += 100;
+    let expected_cut = network.fleet.replicas[ARCHIVE].view().visible_cut().clone();
+    create_repairs(&mut network.fleet, 200);
+    network.links[0].allow_listener_work(Some(Work::RelayData));
+    network.run_until(400, |network| network.links[0].get_dialer_progress().is_current);
+    assert_eq!(*network.fleet.replicas[2].view().visible_cut(), expected_cut);
+    assert_eq!(network.fleet.get_status(2).current_as_of_s, Some(expected_time_s));
+    let expected = network.fleet.hash_board(ARCHIVE, 'Y');
+    network.run_until(400, |network| network.fleet.hash_board(2, 'Y') == expected);
+    assert_eq!(network.fleet.get_status(2).repair_count, 0);
+}
+
+#[test]
+fn relay_data_omits_the_repairs_that_were_archived_during_the_catch_up() {
+    let mut network = Network { relay: true, ..create_backlog(["A"; 3]) };
+    network.configure = |config| SessionConfig { is_metered: true, ..config };
+    create_repairs(&mut network.fleet, 200);
+    let repairs = network.fleet.replicas[ARCHIVE].view().find_unarchived_own_dots();
+    network.dial_archive(2);
+    network.run_until(400, |network| network.links[0].byte_count > 20_000);
+    network.fleet.run_meeting(5, ARCHIVE, false);
+    network.complete_meetings();
+    let (store, mut whole_count) = (network.fleet.replicas[2].store(), 0);
+    store.scan_dots(&repairs, &mut |entry| whole_count += u32::from(entry.is_whole())).unwrap();
+    assert_eq!(whole_count, 8);
+}
+
+#[test]
+fn a_transfer_with_an_entry_that_the_tablet_has_committed_since_its_request_is_applied() {
+    let mut network = create_backlog(["A"; 3]);
+    network.dial_archive(2);
+    network.links[0].allow_listener_work(None);
+    network.run_for(500);
+    let dot = network.fleet.add(2, "A");
+    network.fleet.copy_entry(dot, 2, ARCHIVE);
+    network.links[0].allow_listener_work(Some(Work::RelayData));
+    network.run_until(400, |network| network.links[0].byte_count > 50_000);
+    // The rest of the transfer starts from the cut with that entry.
+    network.restart_archive();
+    network.meet_archive(2);
+    let paths = [ProtocolPath::TransferStarted, ProtocolPath::TransferResumed];
+    assert_eq!(paths.map(|path| network.hubs[ARCHIVE].get_path_count(path)), [0, 1]);
+    assert_eq!(network.fleet.get_count(2, 'A'), Some(1));
+    assert_current(&network.fleet, 2, "A");
+}
+
+#[test]
+fn a_forwarded_transfer_does_not_repeat_what_a_mate_has_committed_since_the_request() {
+    let mut network = create_backlog(["A", "AB", "A"]);
+    network.connect([2, 3], 1);
+    network.run_until(400, |network| network.links[0].get_dialer_progress().is_complete);
+    [2, 3].into_iter().for_each(|tablet| network.dial_archive(tablet));
+    network.links[1].allow_listener_work(None);
+    network.run_for(700);
+    let dot = network.fleet.add(3, "AB");
+    network.run_for(100);
+    network.fleet.copy_entry(dot, 3, ARCHIVE);
+    network.links[1].allow_listener_work(Some(Work::RelayData));
+    network.complete_meetings();
+    assert_eq!(network.hubs[2].get_path_count(ProtocolPath::TransferForwarded), 1);
+    assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(3, board)), [Some(1); 2]);
+    assert_current(&network.fleet, 3, "AB");
 }
 
 #[test]

@@ -101,7 +101,7 @@ fn a_step_from_an_archive_is_shown_before_the_response_ends() {
 }
 
 #[test]
-fn a_burst_of_repairs_is_deferred_and_arrives_in_the_same_meeting() {
+fn a_burst_of_repairs_precedes_the_response_that_needs_it() {
     let mut fleet = Fleet::new(&["ABC", "ABC", "B", "*"]);
     let [source, first, second] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
     let items: Vec<String> = (0..4_000).map(|index| format!("task-{index}")).collect();
@@ -120,7 +120,8 @@ fn a_burst_of_repairs_is_deferred_and_arrives_in_the_same_meeting() {
     fleet.copy_entry(conflicting, 1, 3);
     let mut network = Network::new(fleet, 3);
     network.meet_archive(2);
-    assert_eq!(network.hubs[3].get_path_count(ProtocolPath::RepairsDeferred), 1);
+    assert_eq!(network.hubs[3].get_path_count(ProtocolPath::RepairsDivided), 1);
+    assert_eq!(network.fleet.get_status(2).repair_count, 0);
     assert_eq!(network.fleet.hash_board(2, 'B'), network.fleet.hash_board(3, 'B'));
 }
 

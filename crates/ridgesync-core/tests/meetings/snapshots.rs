@@ -250,3 +250,18 @@ fn a_rebase_does_not_wait_for_an_overtaken_snapshot_whose_heads_only_the_rebase_
     fleet.run_meeting(joiner, archive, false);
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(joiner, board)), [Some(4); 2]);
 }
+
+#[test]
+fn one_meeting_rebases_a_tablet_whose_interrupted_large_item_is_outdated() {
+    let (mut fleet, [tablet, archive]) = (Fleet::new(&["X", "*"]), [0, 1]);
+    fleet.create_large_item(archive, 'X', "large", 1, 100_000);
+    let witness = fleet.add_device("X");
+    for is_cut in [true, false] {
+        fleet.add(archive, "X");
+        fleet.run_meeting(witness, archive, false);
+        fleet.compact(archive);
+        assert_eq!(fleet.meet_briefly(tablet, archive, if is_cut { 30_000 } else { usize::MAX }), !is_cut);
+        assert_eq!(fleet.get_status(tablet).needs_snapshots, is_cut);
+    }
+    assert_eq!(fleet.hash_board(tablet, 'X'), fleet.hash_board(archive, 'X'));
+}

@@ -1,5 +1,7 @@
 //! What an uplink carries, and how a device uses several.
 
+mod stalls;
+
 use ridgesync_core::{ProtocolPath, SessionConfig};
 
 use crate::fleet::Fleet;
@@ -167,6 +169,29 @@ fn a_crew_downloads_once_at_any_round_trip_and_whenever_its_tablets_dial() {
 }
 
 #[test]
+fn a_crew_that_has_met_no_other_uploads_before_the_archive_answers() {
+    for has_met_author in [false, true] {
+        let (mut network, mate) = (create_backlog('A', 1), TABLET + 1);
+        for (index, tablet) in [TABLET, mate].into_iter().cycle().take(200).enumerate() {
+            network.fleet.create_large_item(tablet, 'A', &format!("own-{index}"), 1, 1_000);
+        }
+        if has_met_author {
+            network.fleet.add(AUTHOR, "A");
+            network.fleet.run_meeting(mate, AUTHOR, true);
+        }
+        network.connect([TABLET, mate], 1);
+        network.run_for(2_000);
+        network.dial_archive(TABLET);
+        network.links[1].latency_ms = SATELLITE_ROUND_TRIP_MS;
+        network.run_for(SATELLITE_ROUND_TRIP_MS);
+        let byte_count = network.links[1].count_written_bytes();
+        assert_eq!(byte_count < 1_000, has_met_author, "byte_count {byte_count}");
+        network.complete_meetings();
+        assert_current(&network, TABLET);
+    }
+}
+
+#[test]
 fn a_tablet_does_not_leave_relay_data_to_a_crew_mate_whose_meeting_has_ended() {
     let (mut network, mate) = (create_backlog('X', 1), TABLET + 1);
     network.meet_archive(TABLET);
@@ -323,10 +348,8 @@ fn a_live_session_renews_the_boards_of_the_peers_neighbors() {
     assert_eq!(network.fleet.get_count(tablet, 'A'), Some(1));
 }
 
-/// An open bug: journal/bugs/sessions.md#small-meetings-never-measure-uplink.
 #[test]
-#[should_panic(expected = "B of foreign history")]
-fn short_meetings_still_download_foreign_history_on_an_undeclared_uplink() {
+fn short_meetings_together_measure_an_undeclared_uplink() {
     let mut network = create_backlog('X', 0);
     let mut byte_count = 0;
     for meeting in 0..16 {

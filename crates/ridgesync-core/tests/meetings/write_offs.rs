@@ -249,19 +249,41 @@ fn list_copies(fleet: &Fleet, device: usize) -> serde_json::Value {
     copies.collect()
 }
 
+/// Destroys the last copy of an edit of the `note` of `task` on X, whose author is the fourth device. The archive then cannot
+/// exclude lost versions, and writes substitutes for them.
+fn create_log_gap(fleet: &mut Fleet) {
+    let (retired, board) = (3, fleet.boards[&'X']);
+    let edit =
+        fleet.commit(retired, json!([{"op": "set", "board": board, "item": "task", "fields": {"note": ""}}]));
+    fleet.run_meeting(retired, ARCHIVE, false);
+    [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    for replica in &mut fleet.replicas {
+        apply_deliveries(replica, vec![Delivery::Damaged(edit.into())], fleet.now).unwrap();
+    }
+}
+
 #[test]
 fn a_repair_does_not_keep_a_written_off_move_and_its_reissue_brings_its_values_back() {
-    [TABLET, AUTHOR].into_iter().for_each(check_reissue_of_move);
+    [TABLET, AUTHOR].into_iter().for_each(|first_uploader| check_reissue_of_move(first_uploader, false));
+}
+
+#[test]
+fn a_reissue_replaces_the_substitutes_that_a_move_has_carried() {
+    [TABLET, AUTHOR].into_iter().for_each(|first_uploader| check_reissue_of_move(first_uploader, true));
 }
 
 /// The tablet moves the task with its substitutes. `first_uploader` then meets the archive before the other device does.
-fn check_reissue_of_move(first_uploader: usize) {
-    let mut fleet = Fleet::new(&["XYZ", "XYZ", "*"]);
+fn check_reissue_of_move(first_uploader: usize, has_log_gap: bool) {
+    let mut fleet = Fleet::new(&["XYZ", "XYZ", "*", "X"]);
     let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
     let fields = json!({"title": "Cut line", "status": "open"});
     fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": fields}]));
     fleet.meet_all();
+    if has_log_gap {
+        create_log_gap(&mut fleet);
+    }
     let backup = fleet.replicas[ARCHIVE].store().clone();
+    fleet.now.wall_s += 60;
     let lost = fleet.commit(
         AUTHOR,
         json!([
@@ -276,12 +298,13 @@ fn check_reissue_of_move(first_uploader: usize) {
     fleet.run_meeting(TABLET, ARCHIVE, false);
     write_off(&mut fleet, ARCHIVE, lost);
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    let (name, board) = if has_log_gap { ("Y", y) } else { ("X", x) };
     assert_eq!(
         list_copies(&fleet, TABLET),
-        json!({"X": {"title": "Cut line", "status": "open", "note": "Dogs"}})
+        json!({name: {"title": "Cut line", "status": "open", "note": "Dogs"}})
     );
 
-    fleet.commit(TABLET, json!([{"op": "move", "board": x, "item": "task", "to": z}]));
+    fleet.commit(TABLET, json!([{"op": "move", "board": board, "item": "task", "to": z}]));
     (0..2).for_each(|_| _ = fleet.run_meeting(first_uploader, ARCHIVE, false));
     fleet.meet_all();
     let expected = json!({"Z": {"title": "Cut line", "status": "done", "crew": 7, "note": "Dogs"}});
@@ -337,7 +360,11 @@ fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_of_a_reissue() {
 
 #[test]
 fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_value() {
-    let (mut fleet, late) = (Fleet::new(&["XY", "X", "*", "XY"]), 3);
+    [true, false].into_iter().for_each(check_late_edit);
+}
+
+fn check_late_edit(has_log_gap: bool) {
+    let (mut fleet, late) = (Fleet::new(&["XY", "X", "*", "X", "XY"]), 4);
     let [source, destination] = ['X', 'Y'].map(|name| fleet.boards[&name]);
     let build_set = |fields| json!({"op": "set", "board": source, "item": "task", "fields": fields});
     fleet.commit(
@@ -345,6 +372,9 @@ fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_val
         json!([{"op": "create", "board": source, "item": "task", "fields": {"priority": "low"}}]),
     );
     fleet.meet_all();
+    if has_log_gap {
+        create_log_gap(&mut fleet);
+    }
     let backup = fleet.replicas[ARCHIVE].store().clone();
     fleet.now.wall_s += 60;
     fleet.commit(TABLET, json!([build_set(json!({"note": "steep"}))]));
@@ -360,7 +390,8 @@ fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_val
     for (device, priority) in [(TABLET, "low"), (late, "high")] {
         fleet.run_meeting(device, ARCHIVE, false);
         let view = fleet.replicas[ARCHIVE].view();
-        let task = view.get_board(source).unwrap().get_item(source, "task").unwrap();
+        let board = if has_log_gap { destination } else { source };
+        let task = view.get_board(board).unwrap().get_item(board, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
     }
 }

@@ -126,6 +126,12 @@ impl Execution {
             930..950 => {
                 self.network.devices[device].replica.save_boards(BoardId(0)).unwrap();
                 self.network.devices[device].replica.maintain(now).unwrap();
+                // The first pass marks every chunk as unused.
+                for _ in 0..2 {
+                    self.network.devices[device]
+                        .replica
+                        .evict_slots(&mut ridgesync_core::items::SlotEviction::new(0));
+                }
             }
             950..956 => self.network.devices[device].replica.compact(now).unwrap(),
             956..960 => self.network.devices[device].replica.release_space().unwrap(),

@@ -1,6 +1,7 @@
 //! Random executions of a small fleet, checked in every state against true happens-before.
 
 mod board_mirrors;
+mod bundles;
 mod combined;
 mod crews;
 mod execution;
@@ -36,4 +37,19 @@ fn random_executions_with_rebuilds_from_the_board_mirror_keep_every_promise() {
 #[test]
 fn random_executions_with_combined_triggers_keep_every_promise() {
     run_seeds(combined::run_execution);
+}
+
+#[test]
+fn any_bundle_on_any_device_keeps_every_promise() {
+    run_seeds(bundles::run_execution);
+}
+
+#[test]
+fn random_executions_with_bundles_and_write_offs_converge() {
+    run_seeds(bundles::run_execution_with_write_offs);
+}
+
+#[test]
+fn random_executions_with_bundles_and_combined_triggers_keep_every_promise() {
+    run_seeds(combined::run_execution_with_bundles);
 }

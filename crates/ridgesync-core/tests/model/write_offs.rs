@@ -11,6 +11,10 @@ use crate::execution::Execution;
 use crate::oracle::{Transactions, read_witnesses};
 
 pub fn run_execution(seed: u64) {
+    run_execution_with(seed, Execution::run_action);
+}
+
+pub fn run_execution_with(seed: u64, mut run_action: impl FnMut(&mut Execution)) {
     let mut execution = Execution::new(seed);
     let devices = &execution.network.devices;
     let archives: Vec<usize> = (0..devices.len()).filter(|index| devices[*index].config.is_archive).collect();
@@ -20,7 +24,7 @@ pub fn run_execution(seed: u64) {
     execution.network.oracle.is_order_lost = true;
     let mut write_offs = Vec::new();
     for _ in 0..execution.random.random_range(100..900) {
-        execution.run_action();
+        run_action(&mut execution);
         let archive = *archives.choose(&mut execution.random).unwrap();
         match execution.random.random_range(0..1_000) {
             0..8 => write_offs.extend(execution.write_off_late_entry(archive)),

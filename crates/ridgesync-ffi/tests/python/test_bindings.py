@@ -352,6 +352,34 @@ class BindingsTest(unittest.TestCase):
         self.assert_error("limit_exceeded", lambda: self.crew.send_alert([self.tasks], "x" * 1025))
         self.assert_error("invalid_request", lambda: self.crew.acknowledge_alert("1"))
 
+    def test_a_bundle_completes_a_join(self) -> None:
+        self.crew.change_replica_set(join=[self.supplies])
+        path = str(self.directory / "supplies.bundle")
+        summary = self.dispatcher.export_bundle(path, [self.supplies], passphrase="secret")
+        self.assertEqual(summary.board_count, 1)
+        self.assert_error("wrong_passphrase", lambda: self.crew.import_bundle(path))
+        self.assertEqual(self.crew.import_bundle(path, "secret").updated_board_count, 1)
+        self.assertEqual(self.get_hose_count(self.crew), 10)
+        self.assert_error("invalid_request", lambda: self.crew.import_bundle(path + ".missing"))
+
+    def test_an_attachment_is_a_field_value_and_arrives_with_a_meeting(self) -> None:
+        source, copy = self.directory / "map.pdf", self.directory / "copy.pdf"
+        source.write_bytes(b"contour" * 20_000)
+        blob = self.dispatcher.add_attachment(str(source))
+        self.assertEqual(blob.size, 140_000)
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {"map": Value.BLOB(blob)}, {})])
+        self.crew.change_replica_set(join=[self.tasks])
+        self.assertFalse(self.crew.save_attachment(blob.hash, str(copy)))
+        self.sync_nodes()
+        fields = self.crew.read([self.tasks]).boards[self.tasks]["line"].fields
+        self.assertEqual(fields, {"map": Value.BLOB(blob)})
+        self.assertTrue(self.crew.save_attachment(blob.hash, str(copy)))
+        self.assertEqual(copy.read_bytes(), source.read_bytes())
+        state = self.dispatcher.get_attachment_status(blob.hash).state
+        self.assertEqual(state, ridgesync.AttachmentState.FORWARDED)
+        self.assert_error("precondition_failed", lambda: self.dispatcher.remove_attachment(blob.hash))
+        self.assert_error("invalid_request", lambda: self.crew.get_attachment_status("1"))
+
     def test_releasing_a_node_unlocks_its_data_directory(self) -> None:
         self.dispatcher.shutdown()
         node = Node(self.build_options("dispatcher"))

@@ -17,10 +17,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use ridgesync_core::Entry;
-use ridgesync_core::codec::encode_dot_set;
+use ridgesync_core::codec::{StreamContext, encode_dot_set, encode_lexicon_part};
 use ridgesync_core::items::BoardMap;
 
-use crate::history::{History, Tablet};
+use crate::history::{History, HistoryOptions, Tablet, trim_entries};
 use crate::table::Table;
 
 #[derive(Parser)]
@@ -29,56 +29,81 @@ struct Arguments {
     /// Keeps the played history, so that a second run ignores the scenario and the hours.
     #[arg(long)]
     cache: Option<PathBuf>,
-    /// Default: the eight tablets of `fleet benchmark`.
-    #[arg(long, value_delimiter = ',')]
-    tablet: Vec<String>,
-    #[arg(long, default_value_t = 24.0)]
-    from_hour: f64,
-    #[arg(long, default_value_t = 72.0)]
-    to_hour: f64,
+    #[command(flatten)]
+    options: HistoryOptions,
+    /// The most parts of the lexicon that the tablets have.
+    #[arg(long, default_value_t = 64)]
+    lexicon_parts: usize,
+    /// Code the slots without the upload and its repairs, as in a shared transfer.
+    #[arg(long)]
+    no_references: bool,
     /// Also measure lossy and resumed transfers, joins and entry streams.
     #[arg(long)]
     all: bool,
 }
 
 fn main() -> Result<()> {
-    let Arguments { scenario, cache, tablet, from_hour, to_hour, all } = Arguments::parse();
-    let history = History::load(&scenario, cache.as_deref(), &tablet, [from_hour, to_hour])?;
+    let Arguments { scenario, cache, options, lexicon_parts, no_references, all } = Arguments::parse();
+    let history = History::load(&scenario, cache.as_deref(), &options)?;
+    let names = &options.tablet;
+    let lexicons = Vec::from_iter(history.load_lexicon(lexicon_parts));
+    let parts = lexicons.iter().flat_map(|lexicon| lexicon.parts());
+    let lengths: Vec<usize> = parts.map(|part| encode_lexicon_part(part).len()).collect();
+    println!("The lexicon has {} parts, which take {} B once", lengths.len(), lengths.iter().sum::<usize>());
+    let context = StreamContext { from: history.cuts[0].clone(), lexicons, ..Default::default() };
     let mut table = Table::default();
-    for tablet in history.tablets.iter().filter(|other| tablet.is_empty() || tablet.contains(&other.name)) {
+    for tablet in history.tablets.iter().filter(|other| names.is_empty() || names.contains(&other.name)) {
         table.start_column(tablet.name.trim_start_matches("tablet"));
-        measure_tablet(&history, tablet, all, &mut table)?;
+        measure_tablet(&context, &history, tablet, [no_references, all], &mut table)?;
     }
     println!("{table}");
     if all {
         let mut table = Table::default();
         table.start_column("fleet");
-        entries::measure_relaying(&history.cuts[0], history.relayed.decode()?, &mut table)?;
+        entries::measure_relaying(&context, history.relayed.decode()?, &mut table)?;
         println!("{table}");
     }
     Ok(())
 }
 
-fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table: &mut Table) -> Result<()> {
-    let (uploaded, later) =
-        (tablet.uploaded.decode()?, [tablet.missed.decode()?, tablet.repairs.decode()?].concat());
+fn measure_tablet(
+    context: &StreamContext,
+    history: &History,
+    tablet: &Tablet,
+    [omits_references, measures_all]: [bool; 2],
+    table: &mut Table,
+) -> Result<()> {
+    let (uploaded, missed, repairs) =
+        (tablet.uploaded.decode()?, tablet.missed.decode()?, tablet.repairs.decode()?);
     let earlier_boards = tablet.decode_boards()?;
     let tablet_boards = apply_entries(&earlier_boards, &uploaded);
-    let connected_boards = apply_entries(&earlier_boards, &tablet.missed.decode()?);
-    let archive_boards =
-        apply_entries(&apply_entries(&connected_boards, &uploaded), &tablet.repairs.decode()?);
-    table.add_cell("missed entries, count", later.len() as f64);
+    let connected_boards = apply_entries(&earlier_boards, &missed);
+    let archive_boards = apply_entries(&apply_entries(&connected_boards, &uploaded), &repairs);
+    table.add_cell("missed entries, count", missed.len() as f64);
     table.add_cell("own entries, count", uploaded.len() as f64);
+    table.add_cell("repair entries, count", repairs.len() as f64);
 
-    let upload_length = entries::measure_upload(&history.cuts[0], &uploaded, table)?;
-    let cut_length = encode_dot_set(&history.cuts[1], &history.cuts[0]).len() as f64;
+    let context = &StreamContext { boards: earlier_boards.keys().copied().collect(), ..context.clone() };
+    let upload_length =
+        entries::measure_upload(context, [&tablet_boards, &connected_boards], &uploaded, table)?;
+    let repair_length = entries::measure_repairs(context, [&uploaded, &repairs], table)?;
+    let cut_length = encode_dot_set(&history.cuts[1], &context.from).len() as f64;
     table.add_cell("cut", cut_length);
-    let boards = [&tablet_boards, &archive_boards];
-    let length = transfers::measure_catch_up(boards, &later, measures_all, table)?;
-    table.add_cell("upload, cut and difference", upload_length + cut_length + length);
+    let references = if omits_references { Vec::new() } else { [&uploaded[..], &repairs].concat() };
+    // The repairs travel whole, so the difference leaves them out.
+    let (boards, repairs) = ([&tablet_boards, &archive_boards], trim_entries(&repairs, &tablet_boards));
+    let length = transfers::measure_catch_up(
+        (&context.lexicons, references),
+        boards,
+        [&missed, &repairs],
+        measures_all,
+        table,
+    )?;
+    table
+        .add_cell("upload, repairs, cut and difference", upload_length + repair_length + cut_length + length);
     if measures_all {
-        transfers::measure_join(&archive_boards, table)?;
-        entries::measure_catch_up(&history.cuts[0], boards, &later, table)?;
+        transfers::measure_join(&context.lexicons, &archive_boards, table)?;
+        entries::measure_catch_up(context, boards, &[missed, repairs].concat(), table)?;
     }
     Ok(())
 }

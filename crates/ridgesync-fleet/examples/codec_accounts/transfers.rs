@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
 use ridgesync_core::codec::{
-    ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext,
+    ColumnBits, DifferenceDecoder, DifferenceEncoder, Lexicon, SlotPosition, TransferContext,
 };
 use ridgesync_core::items::{
     BoardMap, BoardState, Difference, SlotData, SlotDifference, coalesce_entries, compress_paths,
@@ -15,7 +15,7 @@ use ridgesync_core::{BoardId, Entry};
 use crate::lossy::Loss;
 use crate::table::Table;
 
-const FRAME_LENGTH: usize = 8192;
+const FRAME_LENGTH: usize = 4096;
 
 /// What the two sides of a transfer have.
 struct Transfer<'a> {
@@ -26,20 +26,28 @@ struct Transfer<'a> {
     difference: Difference,
 }
 
-/// Measures the difference between the two `boards`, which `entries` lead to, and returns its bytes.
+/// Measures the difference of `missed`, and returns its bytes. That and `repairs` lead from one of `boards` to the other.
 pub fn measure_catch_up(
+    (lexicons, references): (&[Lexicon], Vec<Entry>),
     boards: [&BoardMap; 2],
-    entries: &[Entry],
+    [missed, repairs]: [&[Entry]; 2],
     measures_variants: bool,
     table: &mut Table,
 ) -> Result<f64> {
     let ([receiver_boards, sender_boards], scope) = (boards, Vec::from_iter(boards[0].keys().copied()));
     let difference =
-        table.add_time("coalesce", || compress_paths(&coalesce_entries(entries, [], sender_boards)));
-    let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
+        table.add_time("coalesce", || compress_paths(&coalesce_entries(missed, repairs, sender_boards)));
+    let entries = &[missed, repairs].concat();
+    let context = TransferContext {
+        boards: scope.clone(),
+        dictionary_boards: scope,
+        references,
+        lexicons: lexicons.to_vec(),
+        ..Default::default()
+    };
     let mut transfer =
         Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };
-    let frames = transfer.measure("difference", table)?;
+    let frames = transfer.measure("difference", repairs, table)?;
     count_new_elements(receiver_boards, &transfer.difference, table)?;
     if measures_variants {
         for loss in Loss::ALL {
@@ -86,15 +94,19 @@ fn count_new_elements(boards: &BoardMap, difference: &Difference, table: &mut Ta
 }
 
 /// Measures `boards` as a difference from the empty cut.
-pub fn measure_join(boards: &BoardMap, table: &mut Table) -> Result<()> {
+pub fn measure_join(lexicons: &[Lexicon], boards: &BoardMap, table: &mut Table) -> Result<()> {
     let transfer = Transfer {
-        context: TransferContext { boards: boards.keys().copied().collect(), ..Default::default() },
+        context: TransferContext {
+            boards: boards.keys().copied().collect(),
+            lexicons: lexicons.to_vec(),
+            ..Default::default()
+        },
         receiver_boards: &boards.keys().map(|&board| (board, BoardState::default())).collect(),
         sender_boards: boards,
         later_entries: &[],
         difference: boards.iter().map(|(&board, state)| (board, state.to_difference(board).into())).collect(),
     };
-    transfer.measure("join", table)?;
+    transfer.measure("join", &[], table)?;
     let (mut json, mut departure_count) = (Vec::new(), 0);
     for (&board, state) in boards {
         let items: BTreeMap<_, _> =
@@ -108,8 +120,8 @@ pub fn measure_join(boards: &BoardMap, table: &mut Table) -> Result<()> {
 }
 
 impl Transfer<'_> {
-    /// Encodes, decodes and applies the difference, checks the result, and returns the frames.
-    fn measure(&self, name: &str, table: &mut Table) -> Result<Vec<Vec<u8>>> {
+    /// Encodes, decodes and applies the difference and then `repairs`, checks the result, and returns the frames.
+    fn measure(&self, name: &str, repairs: &[Entry], table: &mut Table) -> Result<Vec<Vec<u8>>> {
         table
             .add_time(&format!("first frame of {name}"), || self.create_encoder().encode_frame(FRAME_LENGTH));
         let frames = table.add_time(&format!("encode {name}"), || self.encode_frames());
@@ -118,7 +130,7 @@ impl Transfer<'_> {
         table.add_time(&format!("apply {name}"), || {
             pieces.iter().flatten().for_each(|(board, slots)| boards[board].apply_difference(*board, slots));
         });
-        for (board, state) in &boards {
+        for (board, state) in &crate::apply_entries(&boards, repairs) {
             let is_equal = state.content_hash() == self.sender_boards[board].content_hash();
             ensure!(is_equal, "board {board} differs after the {name}");
         }

@@ -90,7 +90,7 @@ pub enum Measurement {
     Tablet,
     /// The first meeting of two current tablets, and the memory of a live session.
     TabletMeetings,
-    /// A current tablet downloads the fleet's relay data over Wi-Fi, and over loopback.
+    /// A current courier downloads the fleet's relay data over Wi-Fi, and over loopback.
     Wifi,
     /// Many tablets each hold one meeting at once with an archive on 8 cores, which is then killed at the peak.
     ArchiveLoad,

@@ -21,7 +21,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 
 pub use arguments::{BenchmarkArguments, Measurement};
-pub use selection::select_tablets;
+pub use selection::{select_slowest_tablets, select_tablets};
 pub use shift_change::{Fault, ShiftChangeOptions};
 pub use table::Table;
 

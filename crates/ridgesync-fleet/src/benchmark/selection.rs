@@ -22,7 +22,7 @@ pub fn select_tablets(scenario: &Scenario, names: &[String]) -> Result<Vec<Strin
 
 /// Eight tablets at even ranks among the 1% whose catch-up after the period `(from_s, to_s)` has the most operations,
 /// the first of them with the most. Its own count twice, since it uploads them whole.
-pub(super) fn select_slowest_tablets(scenario: &Scenario, (from_s, to_s): (f64, f64)) -> Result<Vec<String>> {
+pub fn select_slowest_tablets(scenario: &Scenario, (from_s, to_s): (f64, f64)) -> Result<Vec<String>> {
     let (mut board_counts, mut own_counts) =
         (vec![0; scenario.boards.len()], vec![0; scenario.devices.len()]);
     for event in scenario.events.iter().filter(|event| (from_s..to_s).contains(&event.at)) {

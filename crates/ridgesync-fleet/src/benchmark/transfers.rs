@@ -71,10 +71,12 @@ pub(super) fn measure_new_tablet(testbed: &Testbed) -> Result<Table> {
 }
 
 pub(super) fn measure_relay_downloads(testbed: &Testbed, tablet_name: &str) -> Result<Table> {
-    let mut table = Table::new("A current tablet downloads the fleet's relay data");
+    let mut table = Table::new("A current courier downloads the fleet's relay data");
     let wifi = LinkConditions::shaped(WIFI_BYTES_PER_S, WIFI_ROUND_TRIP);
     for (label, conditions) in [("Wi-Fi, 2.5 MB/s", wifi), ("loopback", LinkConditions::default())] {
-        let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(tablet_name)?);
+        let mut command = testbed.create_command(tablet_name)?;
+        command.arguments.push("--courier".to_owned());
+        let (archive, tablet) = (testbed.start_archive()?, Device::start_prepared(&command)?);
         tablet.run_meeting(&archive, LinkConditions::default(), false)?;
         let read_cpu_times = || [&tablet, &archive].map(|device| device.process.read_usage().cpu_time);
         let start_cpu_times = read_cpu_times();

@@ -2,6 +2,8 @@
 
 use compact_str::format_compact;
 use rand::Rng;
+use ridgesync_core::DeviceId;
+use ridgesync_core::items::ItemIdGenerator;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::GenerateOptions;
@@ -163,12 +165,18 @@ impl Content<'_> {
 
     /// The id of the item that starts at `index` on `board`.
     pub fn format_initial_id(self, board: usize, index: usize) -> Text {
-        self.format_id(board * self.0.items_per_board + index, index < self.tasks_per_board())
+        let number = board * self.0.items_per_board + index;
+        match self.0.generated_ids {
+            // One device has created an item in each second.
+            true => self.generate_id(self.0.tablets, -1.0 - number as f64, number),
+            false => self.format_id(number, index < self.tasks_per_board()),
+        }
     }
 
-    /// The id of the task with `serial_number` among those that transactions create.
-    pub fn format_created_id(self, serial_number: usize) -> Text {
-        self.format_id(self.0.board_count() * self.0.items_per_board + serial_number, true)
+    /// The id of the task with `serial_number` among those that transactions create. `device` creates it at the time `at`.
+    pub fn format_created_id(self, serial_number: usize, (device, at): (usize, f64)) -> Text {
+        let number = self.0.board_count() * self.0.items_per_board + serial_number;
+        if self.0.generated_ids { self.generate_id(device, at, number) } else { self.format_id(number, true) }
     }
 
     /// The item that starts at `index` on `board`.
@@ -211,6 +219,15 @@ impl Content<'_> {
         } else {
             Fields::from_iter([draw_crew(random), draw_priority(random)])
         }
+    }
+
+    fn generate_id(self, device: usize, at: f64, number: usize) -> Text {
+        const START_WALL_S: f64 = 1.8e9;
+        let random_bits = xxh3_128_with_seed(&(number as u64).to_le_bytes(), self.0.seed) as u64;
+        Text::new(
+            ItemIdGenerator::new(DeviceId(device as u32))
+                .generate_id((START_WALL_S + at) as u64, random_bits),
+        )
     }
 
     fn format_id(self, number: usize, is_task: bool) -> Text {

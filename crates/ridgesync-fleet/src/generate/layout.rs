@@ -19,6 +19,8 @@ const BUSY_BOARD_PROBABILITY: f64 = 0.9;
 
 /// The index of the Wi-Fi link.
 pub(super) const WIFI: usize = 0;
+/// Just below the rate at which a node takes a link for a local one.
+const FINAL_UPLINK_BYTES_PER_S: f64 = 125_000.0;
 /// The index of the first device: an archive, or a relay if there is none.
 pub(super) const HEADQUARTERS: usize = 0;
 
@@ -117,7 +119,23 @@ impl<'a> Layout<'a> {
             shared: true,
             metered: false,
         };
-        std::iter::once(wifi).chain((0..self.incident_count()).map(create_satellite_link)).collect()
+        let final_uplink = self.options.final_uplinks.then(|| Link {
+            name: "final-uplink".into(),
+            bytes_per_s: FINAL_UPLINK_BYTES_PER_S,
+            rtt_ms: 700.0,
+            ..Link::default()
+        });
+        let satellite_links = (0..self.incident_count()).map(create_satellite_link);
+        std::iter::once(wifi).chain(satellite_links).chain(final_uplink).collect()
+    }
+
+    /// The link on which `device` meets headquarters in the final phase.
+    pub fn get_final_link(&self, device: usize) -> usize {
+        if self.options.final_uplinks && self.tablets().contains(&device) {
+            WIFI + 1 + self.incident_count()
+        } else {
+            WIFI
+        }
     }
 
     pub fn list_devices(&self) -> Vec<Device> {
@@ -135,10 +153,15 @@ impl<'a> Layout<'a> {
             relay_budget_bytes: self.options.relay_budget_bytes,
             ..create_relay(format!("tablet-{index:05}"))
         };
+        // Tablets take all history from a relay that is not declared a courier, which only a small fleet can afford.
+        let is_large = self.options.tablets > ridgesync_core::Tuning::default().max_small_fleet_size;
         (self.headquarters().map(create_headquarters))
             .chain((0..self.options.tablets).map(create_tablet))
             .chain((0..self.gateways().len()).map(|index| create_relay(format!("gateway-{index}"))))
-            .chain((0..self.options.couriers).map(|index| create_relay(format!("courier-{index}"))))
+            .chain(
+                (0..self.options.couriers)
+                    .map(|index| Device { courier: is_large, ..create_relay(format!("courier-{index}")) }),
+            )
             .collect()
     }
 

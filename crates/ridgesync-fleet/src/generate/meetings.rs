@@ -204,7 +204,8 @@ impl Schedule<'_> {
                 for (index, device) in visitors.clone().enumerate() {
                     let at =
                         end_s - 750.0 * (round + 1) as f64 + 400.0 * index as f64 / visitors.len() as f64;
-                    self.add_meeting(at, FINAL_MEETING_DURATION_S, WIFI, vec![device, HEADQUARTERS]);
+                    let link = self.layout.get_final_link(device);
+                    self.add_meeting(at, FINAL_MEETING_DURATION_S, link, vec![device, HEADQUARTERS]);
                 }
             }
         }

@@ -94,6 +94,9 @@ pub struct GenerateOptions {
     /// Use UUIDs as item ids.
     #[arg(long, default_value_ifs(["open", "uneven"].map(|workload| ("workload", workload, "true"))))]
     pub uuid_ids: bool,
+    /// Use the ids that nodes generate as item ids, in place of UUIDs or numbers.
+    #[arg(long)]
+    pub generated_ids: bool,
     /// Write more and longer notes, and draw notes and titles from a vocabulary of 200,000 words.
     #[arg(long)]
     #[arg(default_value_ifs(["text", "open", "hot", "uneven"].map(|workload| ("workload", workload, "true"))))]
@@ -138,6 +141,12 @@ pub struct GenerateOptions {
     /// finish with thousands. It is off because it needs relays without faults. See journal/decisions/fleet-runs.md.
     #[arg(long, conflicts_with_all = ["faults_per_day", "relay_budget_bytes"])]
     pub final_relays: bool,
+    /// In the final phase, let tablets reach headquarters over an uplink of 125,000 B/s instead of Wi-Fi.
+    ///
+    /// They then download only their neighbors' history. With thousands of tablets, that still takes `fleet run`
+    /// an hour or more. See journal/decisions/fleet-runs-0.6.md.
+    #[arg(long, conflicts_with_all = ["final_relays", "relays_only"])]
+    pub final_uplinks: bool,
     /// Let no tablet ever meet headquarters, not even in the final phase. It needs --gateways or --couriers. With both,
     /// every second crew meets only couriers, and they meet only the gateways.
     #[arg(long, conflicts_with = "final_relays")]

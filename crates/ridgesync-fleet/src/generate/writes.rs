@@ -164,7 +164,7 @@ impl CrewWriter<'_> {
         } else if choice < 0.6 && source != destination {
             vec![self.draw_pick(source, Action::Move { to: destination }), self.draw_add(supply)]
         } else if choice < 0.7 {
-            vec![self.draw_create(source), self.draw_add(supply)]
+            vec![self.draw_create(source, (self.replica_sets[member].0, at)), self.draw_add(supply)]
         } else {
             vec![self.draw_set(source), self.draw_set(destination)]
         };
@@ -208,9 +208,9 @@ impl CrewWriter<'_> {
         Operation { board, item, action: Action::Add { counter: COUNTER_NAME.into(), delta } }
     }
 
-    fn draw_create(&mut self, board: usize) -> Operation {
+    fn draw_create(&mut self, board: usize, author: (usize, f64)) -> Operation {
         let content = Content(self.options);
-        let id = content.format_created_id(self.created_count * self.layout.crew_count() + self.crew);
+        let id = content.format_created_id(self.created_count * self.layout.crew_count() + self.crew, author);
         self.created_count += 1;
         let fields = content.draw_task_fields(&mut self.random);
         Operation {

@@ -79,7 +79,8 @@ impl<'a> Observer<'a> {
     /// Records hold-back, and the entries sent since the last call as traffic on `link`.
     pub fn record_status(&mut self, recorder: &mut Recorder, at: f64, link: usize) -> Result<()> {
         let status = self.client.get_status()?;
-        recorder.record_held_back(at, status.replica.held_back_count, None);
+        let replica = &status.replica;
+        recorder.record_held_back(at, replica.held_back_count, Some(replica.archived_held_back_count));
         let get_counts = |totals: &Totals| (totals.entries_sent, totals.operation_bytes_sent);
         let (old_counts, counts) =
             (self.recorded_totals.as_ref().map_or((0, 0), get_counts), get_counts(&status.totals));

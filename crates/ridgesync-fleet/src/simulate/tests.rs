@@ -313,6 +313,16 @@ fn a_share_of_the_campaign_with_retries_passes() {
     }
 }
 
+/// An expected failure: journal/decisions/release-0.6.md#simulator.
+#[test]
+#[should_panic(expected = "counts a repeated request twice")]
+fn a_retry_of_a_lost_tablet_counts_once_although_no_archive_is_reachable() {
+    let (seed, kind) = (530_024, TinyKind::Direct);
+    let options =
+        SimulationOptions { retry_count: 5, alert_interval: 8, ..campaign::draw_options(seed, kind) };
+    campaign::check_options(kind, &options).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+}
+
 #[test]
 fn a_share_of_the_campaign_with_alerts_passes() {
     let check_seed = |seed: u64| {

@@ -1,6 +1,7 @@
 // The client of the node's HTTP API. The token travels only in the Authorization header.
 
-/** @typedef {string | number | bigint | boolean} Value */
+/** @typedef {{blob: string, size: number}} BlobReference */
+/** @typedef {string | number | bigint | boolean | BlobReference} Value */
 /** @typedef {Record<string, Value>} Fields */
 /** @typedef {"task" | "supply"} ItemKind */
 /**
@@ -9,6 +10,8 @@
  * @property {string | null} name
  * @property {"active" | "joining" | "absent"} state
  * @property {boolean} closed
+ * @property {string} [access_group]
+ * @property {boolean} [is_forbidden]
  * @property {number | null} current_as_of_s
  */
 /** @typedef {{identity: string, version: string}} ItemTags */
@@ -93,6 +96,23 @@ export async function requestJson(method, path, body, signal = AbortSignal.timeo
     const result = parseJson(await response.text());
     if (response.ok) return result;
     failure = new ApiError(result.error.code, result.error.message);
+  } catch {
+    failure = createUnreachableError();
+  }
+  throw failure;
+}
+
+/**
+ * Like `requestJson`, for bodies of any length and without a timeout.
+ * @param {string} method @param {string} path @param {Blob} [body] @param {Record<string, string>} headers
+ */
+export async function exchangeFile(method, path, body, headers = {}) {
+  let failure;
+  try {
+    const response = await fetch(path, { method, headers: { ...createHeaders(), ...headers }, body });
+    if (response.ok) return await response.blob();
+    const { error } = await response.json();
+    failure = new ApiError(error.code, error.message);
   } catch {
     failure = createUnreachableError();
   }
@@ -217,8 +237,11 @@ function createUnreachableError() {
 
 /** @param {string} method @param {string} path @param {object | undefined} body @param {AbortSignal} signal */
 function sendRequest(method, path, body, signal) {
-  const headers = { Authorization: `Bearer ${encodeURI(getToken() ?? "")}`, "Content-Type": "application/json" };
-  return fetch(path, { method, headers, body: body && encodeJson(body), signal });
+  return fetch(path, { method, headers: createHeaders(), body: body && encodeJson(body), signal });
+}
+
+function createHeaders() {
+  return { Authorization: `Bearer ${encodeURI(getToken() ?? "")}`, "Content-Type": "application/json" };
 }
 
 /** A reviver makes parsing several times slower, so only a text with a number of 16 digits gets one. @param {string} text */

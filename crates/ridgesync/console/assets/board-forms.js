@@ -1,7 +1,14 @@
 // Forms that create, join, leave, rename and close boards.
 
-import { isOutcomeUnknown, isStaleWrite, requestJson } from "./api.js";
-import { createCheckbox, createChecklist, createNameField, createPair } from "./controls.js";
+import { getJson, isOutcomeUnknown, isStaleWrite, requestJson } from "./api.js";
+import {
+  createCheckbox,
+  createChecklist,
+  createNameField,
+  createOption,
+  createPair,
+  createSelect,
+} from "./controls.js";
 import { labelBoards, listBoards } from "./directory.js";
 import { createButton, createParagraph, formatError } from "./dom.js";
 import { isolateText } from "./format.js";
@@ -13,11 +20,27 @@ import { createAddressField, downloadBoards, runSync } from "./sync.js";
 /** @param {(board: string) => void} onCreated */
 export function openCreateBoardForm(onCreated) {
   const name = createNameField("Name");
-  openWriteForm("New board", [name.element], "Create", async (form) => {
-    const body = { name: name.input.value.trim() };
+  const group = createAccessGroupSelect();
+  openWriteForm("New board", [name.element, group.element], "Create", async (form) => {
+    const body = { name: name.input.value.trim(), access_group: group.select.value || undefined };
     const description = `new board ${isolateText(body.name)}`;
     onCreated(await form.sendWrite({ method: "POST", path: "v1/boards", body, description }));
   });
+}
+
+/** Offers the groups whose grant this device has. It is hidden without any. */
+function createAccessGroupSelect() {
+  const group = createSelect("Who can use it", [{ value: "", label: "Every device" }]);
+  group.element.hidden = true;
+  const showGroups = (/** @type {{access_groups: {name: string, is_granted: boolean}[]}} */ { access_groups }) => {
+    for (const { name } of access_groups.filter(({ is_granted }) => is_granted)) {
+      group.select.append(createOption({ value: name, label: `Only access group ${isolateText(name)}` }));
+      group.element.hidden = false;
+    }
+  };
+  // If the node does not answer, creating the board fails too.
+  getJson("v1/access-groups").then(showGroups, () => {});
+  return group;
 }
 
 /** Renames, closes or reopens `board`. Writes only what the user changed, over what the user has seen. @param {Board} board */
@@ -97,7 +120,7 @@ async function findJoinChoices(text) {
   const id = text.trim().toLowerCase();
   if (matches.length === 0 && /^[0-9a-f]{16}$/.test(id))
     return [{ value: id, label: `${id} (no board with this id is known here: check it)` }];
-  return labelBoards(matches.filter(({ state }) => state === "absent"));
+  return labelBoards(matches.filter(({ state, is_forbidden }) => state === "absent" && !is_forbidden));
 }
 
 /** The request is idempotent, so it needs no `request_id`. @param {{join?: string[], leave?: string[]}} change */

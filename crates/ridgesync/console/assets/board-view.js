@@ -1,5 +1,6 @@
 // The board list and the selected board.
 
+import { openAssignmentForm } from "./assignment-form.js";
 import { openBoardSettingsForm, openCreateBoardForm, openJoinForm, openLeaveForm } from "./board-forms.js";
 import { findBoard, labelBoards, listBoards, loadReplicaSet } from "./directory.js";
 import { createButton, createParagraph, getElement, getInput, setKey, updateChildren } from "./dom.js";
@@ -124,6 +125,7 @@ export class BoardView {
       );
     bindButton("leave-board", !getStatus()?.is_archive, () => openLeaveForm(board));
     bindButton("edit-board", board.state === "active", () => openBoardSettingsForm(board));
+    bindButton("edit-assignment", board.state === "active" && !board.closed, () => openAssignmentForm(board));
     bindButton("create-task", !board.closed, () => openCreateForm(board.id, "task", offerItem));
     bindButton("create-supply", !board.closed, () => openCreateForm(board.id, "supply", offerItem));
     bindButton("select-items", true, () =>
@@ -132,10 +134,12 @@ export class BoardView {
   }
 }
 
-/** Says why the board `id` has disappeared, if it was closed. @param {string} id */
+/** Says why the board `id` has disappeared, if it was closed or its grant was withdrawn. @param {string} id */
 async function reportClosing(id) {
   const board = (await listBoards({ ids: id }).catch(() => [])).at(0);
-  if (board?.closed)
+  if (board?.is_forbidden)
+    showNotice("board", `This device no longer has access to ${isolateText(board.access_group ?? "")}.`, "warning");
+  else if (board?.closed)
     showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
 }
 
@@ -151,6 +155,7 @@ function describeBoard(board) {
   const timeS = board.current_as_of_s && (status?.archive_disconnected_since_s ?? board.current_as_of_s);
   const sentences = [
     board.closed && "Closed.",
+    board.access_group && `Restricted to ${isolateText(board.access_group)}.`,
     timeS === null
       ? "Age unknown: never compared with an archive, or a clock is wrong."
       : `Has everything that an archive had ${formatAge(timeS)}.`,

@@ -123,7 +123,7 @@ function describeConflict(conflict, getBoardName) {
       return [`Changed on ${board} by an edit that arrived after the board was closed. The edit is kept.`];
     case "ignored_import": {
       const entries = [...Object.entries(conflict.fields), ...Object.entries(conflict.counters)];
-      const values = entries.map(([name, value]) => `${isolateText(name)}: ${isolateText(String(value))}`);
+      const values = entries.map(([name, value]) => `${isolateText(name)}: ${isolateText(value)}`);
       return [`An import was ignored, because the item existed on ${board}.`, `Left out: ${values.join(", ")}.`];
     }
     case "superseded_move": {

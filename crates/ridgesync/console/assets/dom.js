@@ -1,5 +1,8 @@
 // DOM construction. Strings always become text nodes, never markup.
 
+/** How long a browser has to start a download. */
+const DOWNLOAD_TIMEOUT_MS = 60_000;
+
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
  * @param {Tag} tag
@@ -86,6 +89,13 @@ export function updateChildren(container, children) {
 export function setKey(key, element) {
   element.dataset.key = key;
   return element;
+}
+
+/** Gives `content` to the browser as a download. @param {Blob} content @param {string} name */
+export function saveFile(content, name) {
+  const href = URL.createObjectURL(content);
+  createElement("a", { href, download: name }).click();
+  setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_TIMEOUT_MS);
 }
 
 /** @param {unknown} error */

@@ -1,9 +1,9 @@
 // The editors of an item's fields, for the forms that create and edit items.
 
-import { listFields } from "./api.js";
+import { encodeJson, listFields } from "./api.js";
 import { createField, createPair, createSelect, createValueEditor } from "./controls.js";
 import { createButton, createElement, createParagraph } from "./dom.js";
-import { isolateText } from "./format.js";
+import { formatValue, isolateText } from "./format.js";
 
 /** @import {Fields, FieldSummary, Value} from "./api.js" */
 
@@ -37,6 +37,7 @@ class FieldEditor {
   seenValue = null;
   #seenText = "";
   #note = createParagraph("", "message warning");
+  #removeButton = createButton("Remove the attachment", () => this.#removeAttachment(), { hidden: true });
   #editor;
   #name;
   typeName;
@@ -44,9 +45,10 @@ class FieldEditor {
   /** @param {string} name @param {Value | null} sample */
   constructor(name, sample) {
     this.#name = name;
+    if (sample && typeof sample === "object") sample = "";
     this.typeName = getTypeName(sample);
     this.#editor = createValueEditor(name, sample);
-    this.element = createElement("div", { className: "fields" }, this.#editor.element, this.#note);
+    this.element = createElement("div", { className: "fields" }, this.#editor.element, this.#removeButton, this.#note);
   }
 
   /** Takes the type of `sample`, and keeps the text. @param {Value} sample */
@@ -76,12 +78,15 @@ class FieldEditor {
    * @param {Value | null} value
    */
   showStoredValue(value) {
-    if (value === this.seenValue) return "";
+    const isAttachment = value !== null && typeof value === "object";
+    if (isAttachment ? encodeJson(value) === encodeJson(this.seenValue) : value === this.seenValue) return "";
     const typedText = this.isChanged() ? this.#editor.input.value : null;
     // The editor of a boolean cannot hold what the user has typed.
-    if (value !== null && !(typeof value === "boolean" && typedText !== null)) this.setType(value);
+    if (value !== null && !(typeof value === "boolean" && typedText !== null)) this.setType(isAttachment ? "" : value);
     const { input } = this.#editor;
-    input.value = String(value ?? "");
+    input.value = formatValue(value ?? "");
+    input.disabled = isAttachment && typedText === null;
+    this.#removeButton.hidden = !input.disabled;
     [this.seenValue, this.#seenText] = [value, input.value];
     if (typedText === null) return "";
     input.value = typedText;
@@ -89,6 +94,12 @@ class FieldEditor {
       value === null ? "Removed while you were editing." : `Changed while you were editing, to: ${isolateText(value)}`;
     const stored = value === null ? "has been removed" : `is now "${isolateText(value)}"`;
     return `${isolateText(this.#name)} ${stored}, and you typed "${isolateText(typedText)}".`;
+  }
+
+  #removeAttachment() {
+    Object.assign(this.#editor.input, { value: "", disabled: false });
+    this.#removeButton.hidden = true;
+    this.element.dispatchEvent(new Event("input", { bubbles: true }));
   }
 }
 

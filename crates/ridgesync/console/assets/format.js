@@ -12,8 +12,13 @@ let clockDifferenceS = 0;
  * @param {Value} value
  */
 export function isolateText(value) {
-  const text = String(value);
+  const text = formatValue(value);
   return /[\u0590-\uffff]/.test(text) ? text.replace(/[^\n\r\u0085\u2029]+/g, "\u2068$&\u2069") : text;
+}
+
+/** @param {Value} value */
+export function formatValue(value) {
+  return typeof value === "object" ? `attachment of ${formatBytes(value.size)}` : String(value);
 }
 
 /** @param {Pick<Item, "fields">} item */
@@ -23,7 +28,7 @@ export function getTitleField(item) {
 
 /** @param {Pick<Item, "id" | "fields">} item */
 export function formatTitle(item) {
-  return isolateText(String(item.fields[getTitleField(item)] ?? "").trim() || item.id);
+  return isolateText(formatValue(item.fields[getTitleField(item)] ?? "").trim() || item.id);
 }
 
 /** @param {string} name @param {Value | null} value */

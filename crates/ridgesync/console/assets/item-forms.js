@@ -1,6 +1,7 @@
 // Forms that create, edit and delete items.
 
-import { generateId, getJson, hasErrorCode, isStaleWrite, listFields, locateItem } from "./api.js";
+import { generateId, getJson, hasErrorCode, isStaleWrite, listFields, locateItem, requestJson } from "./api.js";
+import { openAttachForm } from "./attachments.js";
 import { createIntegerField, createNameField, createPair, createValueEditor } from "./controls.js";
 import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createToolbar } from "./dom.js";
@@ -19,6 +20,7 @@ const MAX_OFFERED_FIELD_COUNT = 8;
 
 /** @param {string} board @param {ItemKind} kind @param {(item: string) => void} onCreated */
 export function openCreateForm(board, kind, onCreated) {
+  const takeItemId = requestItemIds();
   const title = createNameField("Title");
   const count = createIntegerField("Count", 0, 0);
   const editors = new FieldEditors(board, kind === "task" ? [] : ["count"], ["title"]);
@@ -30,7 +32,7 @@ export function openCreateForm(board, kind, onCreated) {
   });
   const heading = kind === "task" ? title.element : createPair(title.element, count.element);
   openWriteForm(`New ${kind}`, [heading, offeredFields, editors.element], "Create", async (form) => {
-    const [id, fields] = [generateId(), { ...editors.collectFields(), title: title.input.value.trim() }];
+    const [id, fields] = [takeItemId(), { ...editors.collectFields(), title: title.input.value.trim() }];
     const counters = kind === "task" ? undefined : { count: count.input.valueAsNumber };
     await form.commit(`new ${kind} ${formatTitle({ id, fields })}`, [
       { op: "create", board, item: id, fields, counters },
@@ -54,18 +56,23 @@ export function openEditForm(board, item) {
   );
   const copyButton = createButton("Save as a new item", () => editForm.runAction(saveCopy), { hidden: true });
   const historyButton = createButton("History", () => openItemHistory(board, item));
+  const attachButton = createButton("Attach a file", () => editForm.hideBehind(openAttachForm(board, item)));
   const counts = createCountEditors(item);
+  let takeItemId = generateId;
 
   /** @param {Form} form */
   const saveCopy = (form) =>
     form.commit(`new item ${formatTitle(item)}`, [
-      { op: "create", board, item: generateId(), fields: editors.collectFields(), counters: counts.collectCounts() },
+      { op: "create", board, item: takeItemId(), fields: editors.collectFields(), counters: counts.collectCounts() },
     ]);
   /** Shows the item as it is now beside the user's input, and returns what the user should do. */
   const reloadItem = async () => {
     const current = await locateItem(board, item);
     copyButton.hidden = counts.element.hidden = Boolean(current);
-    if (!current) return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
+    if (!current) {
+      takeItemId = requestItemIds();
+      return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
+    }
     const hasMoved = current.board !== board;
     [board, item] = [current.board, current];
     const collisions = editors.showStoredFields(item.fields);
@@ -84,7 +91,7 @@ export function openEditForm(board, item) {
     editors.element,
     counts.element,
     lastChange,
-    createToolbar(historyButton, deleteButton, copyButton),
+    createToolbar(attachButton, historyButton, deleteButton, copyButton),
   ];
   const editForm = openWriteForm(`Edit ${formatTitle(item)}`, controls, "Save", async (form) => {
     const { fields, seenFields } = editors.collectChanges();
@@ -103,6 +110,20 @@ export function openEditForm(board, item) {
       throw isStaleWrite(error) || (current && current.board !== board) ? new Error(await reloadItem()) : error;
     }
   });
+}
+
+/**
+ * Asks the node for short item ids, one for each attempt to save, and returns a function that takes the next. Before the
+ * node has answered, and after the last one, that returns a longer id, so a write never waits for one.
+ */
+function requestItemIds() {
+  /** @type {string[]} */
+  const ids = [];
+  requestJson("POST", "v1/item-ids", { count: 4 }).then(
+    (response) => ids.push(...response.ids),
+    () => {},
+  );
+  return () => ids.shift() ?? generateId();
 }
 
 /** Creates the hidden editors of the counts that a copy of the deleted `item` starts with. @param {Item} item */

@@ -1,6 +1,7 @@
 // The tasks or the supplies of the selected board, one page at a time.
 
 import { encodeJson, listItems } from "./api.js";
+import { createAttachmentButton } from "./attachments.js";
 import { loadBoardNames } from "./directory.js";
 import {
   createButton,
@@ -103,12 +104,22 @@ export function createPendingRow(board, id, task, getBoardName) {
 
 /** @param {Item} item */
 function createFieldList(item) {
-  const fields = Object.entries(item.fields).filter(([name]) => name !== getTitleField(item));
+  const fields = Object.entries(item.fields).filter(
+    ([name, value]) => name !== getTitleField(item) && typeof value !== "object",
+  );
+  const attachments = Object.entries(item.fields).flatMap(([name, value]) =>
+    typeof value === "object" ? [createAttachmentButton(name, value)] : [],
+  );
   const isLong = (/** @type {unknown} */ value) => Number(String(value).length > 40);
   fields.sort(([, left], [, right]) => isLong(left) - isLong(right));
   const texts = fields.slice(0, MAX_FIELD_COUNT).map(([name, value]) => formatField(name, value));
   if (fields.length > texts.length) texts.push(`and ${fields.length - texts.length} more`);
-  return createElement("div", { className: "field-list" }, ...texts.map((text) => createParagraph(text)));
+  return createElement(
+    "div",
+    { className: "field-list" },
+    ...texts.map((text) => createParagraph(text)),
+    ...attachments,
+  );
 }
 
 /** @param {RowBoard} board @param {Item} item */

@@ -32,6 +32,7 @@ export async function renderStatus(status) {
       createFigure("Only on this device", status.unforwarded_count),
       createFigure("Not yet on an archive", status.unarchived_count),
       createFigure("New boards only on this device", status.unshared_board_count),
+      createFigure("Attachments not yet on an archive", status.attachments.unarchived_count),
       createFigure("Others' edits here that no archive has", status.undelivered_count),
     ]),
     createSection("Freshness", [
@@ -100,6 +101,11 @@ function describeDelivery(status) {
   ].filter(Boolean);
   if (localCounts.length)
     return { className: "warning", textContent: `${localCounts.join(" and ")} only on this device` };
+  if (status.attachments.unarchived_count)
+    return {
+      className: "warning",
+      textContent: `${formatCount(status.attachments.unarchived_count, "attachment")} not yet on an archive`,
+    };
   if (status.peer_failures.length)
     return { className: "warning", textContent: `${formatCount(status.peer_failures.length, "peer")} not connected` };
   if (status.undelivered_count && !status.unarchived_count)

@@ -37,6 +37,7 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {Record<string, number>} held_back_counts
  * @property {number} unforwarded_count
  * @property {number} unarchived_count
+ * @property {{unarchived_count: number}} attachments
  * @property {number} unshared_board_count
  * @property {number} undelivered_count
  * @property {{address: string, code: string, message: string, since_s: number}[]} peer_failures

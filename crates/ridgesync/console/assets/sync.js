@@ -1,8 +1,9 @@
 // Meetings that the user starts: the form, the progress and the result.
 
 import { getJson, hasErrorCode, requestJson, sleep } from "./api.js";
+import { openExportForm, openImportForm } from "./bundles.js";
 import { createField, createSelect } from "./controls.js";
-import { createButton, createElement, formatError } from "./dom.js";
+import { createButton, createElement, createToolbar, formatError } from "./dom.js";
 import { formatAge, formatCount, formatTraffic, isolateText } from "./format.js";
 import { Form } from "./forms.js";
 import { showNotice } from "./notices.js";
@@ -61,7 +62,11 @@ export function openSyncForm() {
     { label: "Also other crews' edits, to pass on", value: "true" },
     { label: "Only this device's boards", value: "false" },
   ]);
-  new Form("Sync with a peer", [address.element, relay.element], "Sync", () => {
+  const fileButtons = createToolbar(
+    createButton("Write a file", () => form.hideBehind(openExportForm())),
+    createButton("Read a file", () => form.hideBehind(openImportForm())),
+  );
+  const form = new Form("Sync with a peer", [address.element, relay.element, fileButtons], "Sync", () => {
     runSync({ address: address.input.value, relay: relay.select.value === "true" });
   });
 }

@@ -39,6 +39,12 @@ export class Device {
     if (this.#process?.kill("SIGKILL")) await once(this.#process, "exit");
   }
 
+  /** Runs a command that takes the fleet directory and this node. @param {string[]} commandArguments */
+  runFleetCommand(...commandArguments) {
+    const options = ["--fleet-dir", join(this.dataDirectory, "../fleet"), "--data-dir", this.dataDirectory];
+    execFileSync(BINARY, [...commandArguments, ...options], { stdio: "pipe" });
+  }
+
   pause() {
     this.#process?.kill("SIGSTOP");
   }

@@ -65,7 +65,7 @@ pub(crate) fn read_item_history(
     let coverage =
         Coverage { page: before.len()..before.len() + entries.len(), has_first, has_earlier, has_later };
     let mut search = CausalSearch::new(reader, max_read_count);
-    mark_losses(&mut changes, &lineages, &coverage, &mut search)?;
+    mark_losses(view, &mut changes, &lineages, &coverage, &mut search)?;
     let changes = changes.drain(coverage.page).map(|change| change.change);
     let mut changes = Vec::from_iter(changes.filter(|change| !change.ops.is_empty()));
     sort_by_time(&mut changes, reader)?;

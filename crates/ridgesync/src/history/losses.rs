@@ -8,9 +8,9 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
-use ridgesync_core::Stamp;
 use ridgesync_core::items::{Birth, Operation, Slot};
 use ridgesync_core::store::StoreError;
+use ridgesync_core::{Stamp, View};
 
 use super::causality::CausalSearch;
 use super::lineage::Lineages;
@@ -34,6 +34,7 @@ pub(super) struct Coverage {
 
 /// Sets `lost` and `is_loss_undetermined` of the page of `changes`, which are ascending by stamp.
 pub(super) fn mark_losses(
+    view: &View,
     changes: &mut [ItemChange],
     lineages: &Lineages<'_>,
     coverage: &Coverage,
@@ -41,6 +42,10 @@ pub(super) fn mark_losses(
 ) -> Result<(), StoreError> {
     let mut registers = collect_registers(changes);
     sort_writes(&mut registers, changes, lineages, coverage.has_later);
+    // Equal values of a restricted board are sealed differently.
+    for write in registers.values_mut().flatten() {
+        view.present_values(write.operation.target().0, &mut write.value);
+    }
     let ancestors =
         find_proven_ancestors(changes, &registers, if coverage.has_first { coverage.page.end } else { 0 });
     let mut candidates = Vec::new();

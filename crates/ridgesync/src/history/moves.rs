@@ -64,7 +64,7 @@ pub(crate) fn find_moves<'a>(
 /// The text of the field `title`, or else of `name`.
 pub(crate) fn find_title(fields: &[StampedField<'_>]) -> Option<String> {
     fields.iter().rev().find_map(|field| match (field.name, field.value) {
-        (b"title" | b"name", ValueRef::Text(text)) => Some(copy_text(text)),
+        (b"title" | b"name", ValueRef::Text(text)) if str::from_utf8(text).is_ok() => Some(copy_text(text)),
         _ => None,
     })
 }

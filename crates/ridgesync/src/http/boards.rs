@@ -27,7 +27,8 @@ pub(super) async fn create_board(
     State(node): State<Node>,
     JsonBody(request): JsonBody<CreateBoardRequest>,
 ) -> ApiResult<Json<CreateBoardResponse>> {
-    Ok(Json(CreateBoardResponse { id: node.create_board_once(request.name, request.request_id).await? }))
+    let id = node.create_board_in_group(request.name, request.access_group, request.request_id).await?;
+    Ok(Json(CreateBoardResponse { id }))
 }
 
 /// Lists the boards that this device knows of.

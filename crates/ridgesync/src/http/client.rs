@@ -1,6 +1,11 @@
 //! A typed, blocking client of the API.
 
+mod access_groups;
 mod alerts;
+mod assignments;
+mod attachments;
+mod bundles;
+mod devices;
 mod peers;
 mod queries;
 
@@ -13,10 +18,11 @@ use std::{fmt, fs};
 use ridgesync_core::{BoardId, Dot, SignedNotice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use ureq::http::{Method, Request, header};
+use ureq::http::{Method, Request, Response, header};
 use ureq::unversioned::transport::DefaultConnector;
-use ureq::{Agent, BodyReader};
+use ureq::{Agent, AsSendBody, Body, BodyReader};
 
+pub use self::attachments::AttachmentResponse;
 use super::ADDRESS_FILE_NAME;
 use super::resolver::AddressResolver;
 use super::types::*;
@@ -53,6 +59,9 @@ pub enum ClientError {
     /// The response does not have the expected form.
     #[error("invalid response: {0}")]
     InvalidResponse(String),
+    /// A file of the caller cannot be written, or its download has ended early.
+    #[error(transparent)]
+    File(crate::Error),
     /// The address or the token cannot be read from a data directory.
     #[error("no running node found in data directory {}: {message}", path.display())]
     DataDirectory {
@@ -130,8 +139,7 @@ impl Client {
 
     /// `POST /v1/boards`, with a `request_id`.
     pub fn create_board_once(&self, name: &str, request_id: Option<&str>) -> Result<BoardId> {
-        let request = CreateBoardRequest { name: name.into(), request_id: request_id.map(Into::into) };
-        Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &request)?.id)
+        self.create_board_in_group(name, None, request_id)
     }
 
     /// `GET /v1/boards`
@@ -410,21 +418,40 @@ impl Client {
         body: &[u8],
         timeout: Option<Duration>,
     ) -> Result<BodyReader<'static>> {
-        let request = (Request::builder().method(method).uri(format!("http://{}{path}", self.address)))
+        Ok(self.exchange(method, path, &[], body, timeout)?.into_body().into_reader())
+    }
+
+    /// Posts the content of `file`, and returns the body of a successful response.
+    fn upload_file(&self, path: &str, headers: &[(&str, String)], file: &fs::File) -> Result<Vec<u8>> {
+        self.read_body(
+            self.exchange(Method::POST, path, headers, file, self.timeout)?.into_body().into_reader(),
+        )
+    }
+
+    /// Returns a successful response. The node ignores the `Content-Type`.
+    fn exchange(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(&str, String)],
+        body: impl AsSendBody,
+        timeout: Option<Duration>,
+    ) -> Result<Response<Body>> {
+        let builder = (Request::builder().method(method).uri(format!("http://{}{path}", self.address)))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
-            .header(header::CONTENT_TYPE, "application/json")
-            .body(body)
-            .map_err(|error| {
-                self.build_transport_error(io::Error::new(io::ErrorKind::InvalidInput, error))
-            })?;
+            .header(header::CONTENT_TYPE, "application/json");
+        let builder = headers.iter().fold(builder, |builder, (name, value)| builder.header(*name, value));
+        let request = builder.body(body).map_err(|error| {
+            self.build_transport_error(io::Error::new(io::ErrorKind::InvalidInput, error))
+        })?;
         let request = self.agent.configure_request(request).timeout_global(timeout).build();
         let response =
             self.agent.run(request).map_err(|error| self.build_transport_error(error.into_io()))?;
-        let (status, reader) = (response.status(), response.into_body().into_reader());
-        if status.is_success() {
-            Ok(reader)
-        } else {
-            Err(parse_failure(status.as_u16(), &self.read_body(reader)?))
+        match response.status() {
+            status if status.is_success() => Ok(response),
+            status => {
+                Err(parse_failure(status.as_u16(), &self.read_body(response.into_body().into_reader())?))
+            }
         }
     }
 

@@ -15,8 +15,11 @@ pub(super) fn build_router() -> Router {
     let assets = embed_assets![
         "alerts.js",
         "api.js",
+        "attachments.js",
+        "assignment-form.js",
         "board-forms.js",
         "board-view.js",
+        "bundles.js",
         "conflict-view.js",
         "controls.js",
         "directory.js",

@@ -7,7 +7,8 @@ use ridgesync_core::Dot;
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{PathId, QueryString};
-use super::types::{DeviceList, DevicesQuery, HoldersQuery};
+use super::history::resolve_device;
+use super::types::{DeviceBoards, DeviceList, DevicesQuery, HoldersQuery};
 use crate::text::Search;
 use crate::{Node, TransactionHolders};
 
@@ -24,6 +25,24 @@ pub(super) async fn list_devices(
         Ok(Json(DeviceList { devices }))
     })
     .await
+}
+
+/// Lists the active boards of a device, from the last report of it that has reached this one.
+#[utoipa::path(
+    get, path = "/v1/devices/{device}/boards", params(("device" = String, Path)),
+    responses((status = OK, body = DeviceBoards))
+)]
+pub(super) async fn list_device_boards(
+    State(node): State<Node>,
+    PathId(reference): PathId<String>,
+) -> ApiResult<Json<DeviceBoards>> {
+    let device = resolve_device(&node, &reference)?;
+    let boards = node.list_device_boards(device).await?.ok_or_else(|| {
+        let message =
+            format!("device {reference:?} has reported no boards here: ask its gateway or an archive");
+        ApiError::new("not_found", message)
+    })?;
+    Ok(Json(DeviceBoards { boards }))
 }
 
 /// On an archive, lists the devices that store a board of a transaction, by whether they are known to show it.

@@ -42,9 +42,9 @@ impl ApiError {
 
     fn status(&self) -> StatusCode {
         match self.code {
-            "invalid_request" => StatusCode::BAD_REQUEST,
+            "invalid_request" | "invalid_bundle" | "wrong_passphrase" => StatusCode::BAD_REQUEST,
             "unauthorized" => StatusCode::UNAUTHORIZED,
-            "forbidden_origin" | "device_revoked" => StatusCode::FORBIDDEN,
+            "board_forbidden" | "forbidden_origin" | "device_revoked" => StatusCode::FORBIDDEN,
             "not_found" | "item_not_found" => StatusCode::NOT_FOUND,
             "method_not_allowed" => StatusCode::METHOD_NOT_ALLOWED,
             "board_not_replicated" | "board_joining" | "item_exists" | "wrong_item_kind" => {

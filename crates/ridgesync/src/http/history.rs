@@ -40,7 +40,7 @@ pub(super) async fn read_device_changes(
 }
 
 /// A name takes precedence over an index. `#INDEX` is always an index.
-fn resolve_device(node: &Node, reference: &str) -> ApiResult<DeviceId> {
+pub(super) fn resolve_device(node: &Node, reference: &str) -> ApiResult<DeviceId> {
     let parse_index = |text: &str| text.parse().ok().map(DeviceId).filter(|&device| device <= DeviceId::MAX);
     if let Some(device) = reference.strip_prefix('#').and_then(parse_index) {
         return Ok(device);

@@ -1,6 +1,6 @@
 //! Writes an item's JSON straight from its stored form, without the allocations of an `Item`.
 
-use ridgesync_core::items::{Slot, ValueRef};
+use ridgesync_core::items::{BlobReference, Slot, ValueRef};
 use serde::Serialize;
 
 /// Appends `"ID":{"fields":{..},"counters":{..}}`.
@@ -33,7 +33,7 @@ fn write_field(output: &mut Vec<u8>, name: &[u8], value: ValueRef<'_>) {
     if value != ValueRef::Null {
         write_key(output, name);
         match value {
-            ValueRef::Text(text) => write_text(output, text),
+            ValueRef::Text(text) if BlobReference::from_value(value).is_none() => write_text(output, text),
             other => write_json(output, &other.to_value()),
         }
     }

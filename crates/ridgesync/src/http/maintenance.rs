@@ -51,15 +51,13 @@ impl TryFrom<&SignedNotice> for NoticeRequest {
         let signature = hex::encode(&signed.signature);
         Ok(match signed.notice {
             Notice::Revocation { device } => Self::Revocation { device, signature },
+            Notice::RangeRevocation { first, last } => Self::RangeRevocation { first, last, signature },
             Notice::WriteOff { range } => Self::WriteOff {
                 first: Dot::new(range.writer, range.first),
                 last: range.last_dot(),
                 signature,
             },
-            Notice::Duplicates { .. }
-            | Notice::ProvenRetry { .. }
-            | Notice::Redirection(_)
-            | Notice::LostVersions(_) => {
+            _ => {
                 let message = "notice is the report of a device: expected a revocation or a write-off";
                 return Err(crate::Error::InvalidArgument(message.to_owned()));
             }
@@ -70,6 +68,9 @@ impl TryFrom<&SignedNotice> for NoticeRequest {
 fn parse_notice(request: NoticeRequest) -> ApiResult<SignedNotice> {
     let (notice, signature) = match request {
         NoticeRequest::Revocation { device, signature } => (Notice::Revocation { device }, signature),
+        NoticeRequest::RangeRevocation { first, last, signature } => {
+            (Notice::RangeRevocation { first, last }, signature)
+        }
         NoticeRequest::WriteOff { first, last, signature } => {
             if first.writer != last.writer || first > last {
                 let message =

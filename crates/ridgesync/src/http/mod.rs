@@ -3,9 +3,13 @@
 //! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] and [`query_types`] hold the JSON bodies.
 
 mod access;
+mod access_groups;
 mod alerts;
+mod assignments;
+mod attachments;
 mod blocking;
 mod boards;
+mod bundles;
 mod cancellation;
 mod changes;
 pub mod client;
@@ -31,6 +35,7 @@ mod router;
 mod server;
 mod socket;
 mod state;
+mod streams;
 mod transactions;
 pub mod types;
 

@@ -13,8 +13,8 @@ use super::error::ApiError;
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
-    access, alerts, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers,
-    query, read, transactions,
+    access, access_groups, alerts, assignments, attachments, boards, bundles, changes, conflicts, console,
+    devices, history, maintenance, monitoring, peers, query, read, transactions,
 };
 
 #[derive(utoipa::OpenApi)]
@@ -36,7 +36,9 @@ pub fn build_openapi() -> OpenApi {
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
         .build();
     for item in openapi.paths.paths.values_mut() {
-        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.patch].into_iter().flatten()
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.patch, &mut item.delete]
+            .into_iter()
+            .flatten()
         {
             if let Some(RefOr::T(success)) = operation.responses.responses.get_mut("200") {
                 success.description = "The request succeeded.".to_owned();
@@ -71,6 +73,8 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::create_board, boards::list_boards))
         .routes(routes!(boards::update_board))
         .routes(routes!(boards::change_replica_set))
+        .routes(routes!(assignments::change_assignment))
+        .routes(routes!(assignments::list_assignments, assignments::follow_assignments))
         .routes(routes!(boards::list_items))
         .routes(routes!(boards::list_fields))
         .routes(routes!(boards::get_item))
@@ -81,22 +85,31 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(conflicts::accept_conflicts))
         .routes(routes!(transactions::commit_transaction))
         .routes(routes!(transactions::get_transaction_state))
+        .routes(routes!(transactions::generate_item_ids))
         .routes(routes!(transactions::find_request))
         .routes(routes!(transactions::resolve_request))
         .routes(routes!(alerts::send_alert, alerts::list_alerts))
         .routes(routes!(alerts::acknowledge_alert))
+        .routes(routes!(attachments::add_attachment))
+        .routes(routes!(attachments::read_attachment, attachments::remove_attachment))
+        .routes(routes!(attachments::get_attachment_status))
         .routes(routes!(devices::list_devices))
+        .routes(routes!(devices::list_device_boards))
         .routes(routes!(devices::list_holders))
         .routes(routes!(read::read_snapshot))
         .routes(routes!(query::run_query))
         .routes(routes!(changes::stream_changes))
         .routes(routes!(peers::sync_with_peer))
+        .routes(routes!(bundles::export_bundle))
+        .routes(routes!(bundles::import_bundle))
         .routes(routes!(peers::list_links))
         .routes(routes!(peers::list_sessions))
         .routes(routes!(peers::list_peers, peers::change_peers))
         .routes(routes!(peers::notify_network_changed))
         .routes(routes!(monitoring::get_status))
         .routes(routes!(monitoring::get_metrics))
+        .routes(routes!(access_groups::list_access_groups))
+        .routes(routes!(access_groups::list_statements, access_groups::submit_statements))
         .routes(routes!(maintenance::submit_notice))
         .routes(routes!(maintenance::compact_history))
         .routes(routes!(maintenance::set_clock_offset))

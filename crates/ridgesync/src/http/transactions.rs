@@ -3,12 +3,13 @@
 use axum::Json;
 use axum::extract::State;
 use ridgesync_core::Dot;
+use ridgesync_core::items::limits::MAX_OPERATION_COUNT;
 
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString, TransactionBody};
 use super::types::{
-    RequestOutcome, RequestReference, TransactionQuery, TransactionRequest, TransactionResponse,
-    TransactionStateResponse,
+    ItemIdsRequest, ItemIdsResponse, RequestOutcome, RequestReference, TransactionQuery, TransactionRequest,
+    TransactionResponse, TransactionStateResponse,
 };
 use crate::Node;
 use crate::schemas;
@@ -38,6 +39,23 @@ pub(super) async fn commit_transaction(
     Ok(Json(TransactionResponse {
         id: node.commit_if_match(request.ops, request.preconditions, tags, request.request_id).await?,
     }))
+}
+
+/// Generates ids for new items. They sync in far fewer bytes than UUIDs. It writes nothing.
+#[utoipa::path(
+    post, path = "/v1/item-ids", request_body = ItemIdsRequest, responses((status = OK, body = ItemIdsResponse))
+)]
+pub(super) async fn generate_item_ids(
+    State(node): State<Node>,
+    JsonBody(ItemIdsRequest { count }): JsonBody<ItemIdsRequest>,
+) -> ApiResult<Json<ItemIdsResponse>> {
+    if !(1..=MAX_OPERATION_COUNT).contains(&count) {
+        return Err(ApiError::new(
+            "invalid_request",
+            format!("count is {count}: expected 1 to {MAX_OPERATION_COUNT}"),
+        ));
+    }
+    Ok(Json(ItemIdsResponse { ids: (0..count).map(|_| node.generate_item_id()).collect() }))
 }
 
 /// Returns how far a transaction that this device wrote has spread.

@@ -10,7 +10,9 @@ pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, T
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use super::access_groups::{AccessGroupList, StatementList};
 pub use super::alerts::{AlertList, AlertRequest, AlertResponse, AlertsQuery};
+pub use super::assignments::{AssignmentRequest, AssignmentsQuery};
 pub use crate::conflicts::{Conflict, ConflictKind, ConflictList, ConflictsQuery};
 pub use crate::links::{LinkDay, LinkUsage};
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
@@ -44,6 +46,9 @@ pub struct Empty {}
 pub struct CreateBoardRequest {
     /// Need not be unique.
     pub name: String,
+    /// Restricts the board, for good, to the devices with a grant of this group. This device must have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub access_group: Option<String>,
     /// A repeated id returns the first result and writes nothing.
     pub request_id: Option<String>,
 }
@@ -155,6 +160,21 @@ pub struct TransactionResponse {
     /// Unique in the fleet.
     #[schema(value_type = String)]
     pub id: Dot,
+}
+
+/// Asks for ids for new items.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ItemIdsRequest {
+    /// From 1 to 10,000.
+    pub count: usize,
+}
+
+/// Ids that no other device generates.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ItemIdsResponse {
+    /// Ascending.
+    pub ids: Vec<String>,
 }
 
 /// A write whose response was lost.
@@ -491,6 +511,14 @@ pub struct NetworkChangeResponse {
     pub ended_session_count: usize,
 }
 
+/// The boards that a device stores.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeviceBoards {
+    /// Their ids, ascending.
+    #[schema(value_type = Vec<String>)]
+    pub boards: Vec<BoardId>,
+}
+
 /// A notice that the fleet authority has signed.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
@@ -500,6 +528,17 @@ pub enum NoticeRequest {
         /// The device.
         #[schema(value_type = u32)]
         device: DeviceId,
+        /// Hexadecimal.
+        signature: String,
+    },
+    /// Excludes each device that one delegate can enroll.
+    RangeRevocation {
+        /// The lowest index.
+        #[schema(value_type = u32)]
+        first: DeviceId,
+        /// The highest index.
+        #[schema(value_type = u32)]
+        last: DeviceId,
         /// Hexadecimal.
         signature: String,
     },

@@ -1,26 +1,19 @@
 //! The operator's side: creating a fleet, enrolling devices and signing notices.
 
 use std::collections::HashSet;
-use std::fs;
-use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use rcgen::{CertifiedIssuer, KeyPair, SigningKey};
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 
-use super::certificate::{MAX_DEVICE_NAME_LENGTH, build_authority_parameters, build_device_parameters};
+use super::certificate::{MAX_DEVICE_NAME_LENGTH, build_device_parameters, encode_pem};
 use super::device::{IDENTITY_FILE_NAME, TOKEN_FILE_NAME, generate_token};
-use super::register::{DeviceRecord, Register, has_devices, list_devices, read_fleet_file};
-use crate::files::{create_private_directory, replace_file, sync_parent_directory};
-use crate::{Error, Result};
-
-const AUTHORITY_FILE_NAME: &str = "authority.pem";
-
-/// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
-const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+use super::issuer::{
+    AUTHORITY_FILE_NAME, DELEGATE_FILE_NAME, Issuer, derive_key, describe_missing_authority, get_public_key,
+};
+use super::register::{ALL_INDEXES, DeviceRecord, Register, has_devices, list_delegates, list_devices};
+use crate::files::{check_empty_directory, create_private_directory, replace_file, sync_parent_directory};
+use crate::{DeviceInfo, Error, Result};
 
 /// A device to enroll.
 #[derive(Clone, Debug)]
@@ -42,9 +35,9 @@ pub fn init_fleet(fleet_directory: &Path) -> Result<()> {
 /// the same test fleet. Whoever knows the seed can enroll devices.
 pub fn init_fleet_with_seed(fleet_directory: &Path, seed: [u8; 32]) -> Result<()> {
     create_private_directory(fleet_directory).map_err(Error::for_path("create", fleet_directory))?;
-    let mut register = Register::lock(fleet_directory)?;
+    let mut register = Register::create(fleet_directory, ALL_INDEXES)?;
     let path = fleet_directory.join(AUTHORITY_FILE_NAME);
-    if path.exists() {
+    if path.exists() || fleet_directory.join(DELEGATE_FILE_NAME).exists() {
         let directory = fleet_directory.display();
         return Err(Error::InvalidArgument(format!("fleet directory {directory} already holds a fleet")));
     }
@@ -52,8 +45,7 @@ pub fn init_fleet_with_seed(fleet_directory: &Path, seed: [u8; 32]) -> Result<()
         return Err(describe_missing_authority(&path));
     }
     register.save()?;
-    let authority = build_authority(derive_key(seed));
-    let pem = authority.key().serialize_pem() + &authority.pem();
+    let pem = Issuer::from_authority_key(derive_key(seed)).encode_pem();
     replace_file(&path, pem.as_bytes()).map_err(Error::for_path("write", &path))
 }
 
@@ -70,22 +62,34 @@ pub fn enroll_device(
 
 /// Enrolls devices in parallel under the next free indexes, which it returns in order.
 pub fn enroll_devices(fleet_directory: &Path, enrollments: &[Enrollment]) -> Result<Vec<DeviceId>> {
-    let authority = load_authority(fleet_directory)?;
-    let register = Register::open(fleet_directory)?;
-    // `issue_identities` refuses the indexes above the maximum, which follow once none is free.
-    let devices = register
-        .list_free_indexes(enrollments.len())
-        .into_iter()
-        .chain((DeviceId::MAX.0 + 1..).map(DeviceId));
-    let enrollments: Vec<_> = devices.zip(enrollments.iter().cloned()).collect();
-    issue_identities(&authority, register, &enrollments)?;
+    let issuer = Issuer::load(fleet_directory)?;
+    let register = Register::open(fleet_directory, issuer.indexes())?;
+    let devices = register.list_free_indexes(enrollments.len())?;
+    let enrollments: Vec<_> = devices.into_iter().zip(enrollments.iter().cloned()).collect();
+    issue_identities(&issuer, register, &enrollments)?;
     Ok(enrollments.into_iter().map(|(device, _)| device).collect())
 }
 
 /// Enrolls devices under indexes that the caller picks, for a fleet that enrolls on several machines.
 /// The caller must not give one index to two devices.
 pub fn enroll_devices_with_ids(fleet_directory: &Path, enrollments: &[(DeviceId, Enrollment)]) -> Result<()> {
-    issue_identities(&load_authority(fleet_directory)?, Register::open(fleet_directory)?, enrollments)
+    let issuer = Issuer::load(fleet_directory)?;
+    issue_identities(&issuer, Register::open(fleet_directory, issuer.indexes())?, enrollments)
+}
+
+/// Fails unless `device` belongs to the fleet of `fleet_directory`.
+pub fn check_fleet(fleet_directory: &Path, device: &DeviceInfo) -> Result<()> {
+    let trust = Issuer::load(fleet_directory)?.build_trust();
+    if trust.fingerprint() != device.fleet {
+        return Err(Error::InvalidArgument(format!(
+            "device {:?} belongs to fleet {}, and {} to fleet {}",
+            device.name,
+            device.fleet,
+            fleet_directory.display(),
+            trust.fingerprint()
+        )));
+    }
+    Ok(())
 }
 
 /// Signs a revocation or a write-off, for any node's [`submit_notice`](crate::Node::submit_notice).
@@ -101,21 +105,31 @@ pub fn issue_notice<T, E: From<Error>>(
     submit: impl FnOnce(SignedNotice) -> Result<T, E>,
 ) -> Result<T, E> {
     let result = submit(build_signed_notice(fleet_directory, notice.clone())?)?;
-    if let Notice::Revocation { device } = notice {
-        let mut register = Register::open(fleet_directory)?;
-        register.records.iter_mut().for_each(|record| record.is_revoked |= record.device == device);
+    if let Some(devices) = notice.get_revoked_devices() {
+        let mut register = Register::open(fleet_directory, ALL_INDEXES)?;
+        register.mark_revoked(*devices.start(), *devices.end());
         register.save()?;
     }
     Ok(result)
 }
 
 fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedNotice> {
-    let authority = load_authority(fleet_directory)?;
+    let authority = Issuer::load_authority(fleet_directory)?;
+    let delegates = list_delegates(fleet_directory)?;
     match notice {
-        Notice::Revocation { device } => {
-            if !list_devices(fleet_directory)?.iter().any(|record| record.device == device) {
-                return Err(Error::InvalidArgument(format!("device {} is not in the register", device.0)));
-            }
+        Notice::Revocation { device }
+            if !delegates.iter().any(|delegate| delegate.contains(device))
+                && !list_devices(fleet_directory)?.iter().any(|record| record.device == device) =>
+        {
+            return Err(Error::InvalidArgument(format!("device {} is not in the register", device.0)));
+        }
+        Notice::RangeRevocation { first, last }
+            if !delegates.iter().any(|delegate| (delegate.first, delegate.last) == (first, last)) =>
+        {
+            let (first, last) = (first.0, last.0);
+            return Err(Error::InvalidArgument(format!(
+                "devices {first} to {last} are not those of a delegate"
+            )));
         }
         Notice::WriteOff { range } if !notice.is_valid() => {
             let (first, last, limit) = (range.first, range.last, Notice::MAX_WRITE_OFF_COUNT);
@@ -123,115 +137,85 @@ fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedN
                 "write-off range {first} to {last} must have 1 to {limit} entries"
             )));
         }
-        Notice::WriteOff { .. }
-        | Notice::Duplicates { .. }
-        | Notice::ProvenRetry { .. }
-        | Notice::Redirection(_)
-        | Notice::LostVersions(_) => {}
+        _ => {}
     }
-    let signature = authority.key().sign(&notice.to_bytes()).expect("Ed25519 signing cannot fail");
+    let signature = authority.sign_bytes(&notice.to_bytes());
     Ok(SignedNotice { notice, signature })
-}
-
-type Authority = CertifiedIssuer<'static, KeyPair>;
-
-fn derive_key(seed: [u8; 32]) -> KeyPair {
-    KeyPair::try_from([&PKCS8_PREFIX[..], &seed].concat()).expect("any 32 bytes are an Ed25519 seed")
-}
-
-fn build_authority(key: KeyPair) -> Authority {
-    CertifiedIssuer::self_signed(build_authority_parameters(), key).expect("the parameters are constant")
-}
-
-fn load_authority(fleet_directory: &Path) -> Result<Authority> {
-    let path = fleet_directory.join(AUTHORITY_FILE_NAME);
-    if !path.exists() && has_devices(fleet_directory)? {
-        return Err(describe_missing_authority(&path));
-    }
-    let pem = read_fleet_file(&path)?;
-    let key =
-        PrivatePkcs8KeyDer::from_pem_slice(&pem).map_err(|reason| Error::invalid_file(&path, reason))?;
-    let key = KeyPair::try_from(&key).map_err(|reason| Error::invalid_file(&path, reason))?;
-    // Any 32 bytes are a key, so only the certificate shows that they have changed.
-    let public_key = key.public_key_raw();
-    let lacks_key = |certificate: CertificateDer<'_>| {
-        !certificate.windows(public_key.len()).any(|part| part == public_key)
-    };
-    if CertificateDer::from_pem_slice(&pem).is_ok_and(lacks_key) {
-        return Err(Error::invalid_file(
-            &path,
-            "its key does not match its certificate; restore it from a backup",
-        ));
-    }
-    Ok(build_authority(key))
-}
-
-fn describe_missing_authority(path: &Path) -> Error {
-    Error::InvalidArgument(format!(
-        "{} does not exist, but its fleet directory has enrolled devices; put the fleet's key back, or use another \
-         directory for a new fleet",
-        path.display()
-    ))
 }
 
 /// Saves the register before any certificate, so that a crash cannot give one index to two devices.
 fn issue_identities(
-    authority: &Authority,
+    issuer: &Issuer,
     mut register: Register,
     enrollments: &[(DeviceId, Enrollment)],
 ) -> Result<()> {
-    let mut devices: HashSet<_> = register.records.iter().map(|record| record.device).collect();
-    let mut directories = HashSet::new();
-    for &(device, ref enrollment) in enrollments {
-        validate_enrollment(enrollment)?;
-        if device > DeviceId::MAX || !devices.insert(device) {
-            let (index, maximum) = (device.0, DeviceId::MAX.0);
-            return Err(Error::InvalidArgument(format!(
-                "device index {index} is taken or exceeds {maximum}"
-            )));
-        }
-        if !directories.insert(&enrollment.data_directory) {
-            let directory = enrollment.data_directory.display();
-            return Err(Error::InvalidArgument(format!("data directory {directory} is listed twice")));
-        }
-        let (name, is_archive) = (enrollment.name.clone(), enrollment.is_archive);
-        register.add_record(DeviceRecord { device, name, is_archive, is_revoked: false });
-    }
-    for directory in directories {
-        create_private_directory(directory).map_err(Error::for_path("create", directory))?;
+    validate_enrollments(issuer, &register, enrollments)?;
+    let keys: Vec<_> = enrollments.par_iter().map(|_| derive_key(rand::random())).collect();
+    for ((device, Enrollment { data_directory, name, is_archive }), key) in enrollments.iter().zip(&keys) {
+        create_private_directory(data_directory).map_err(Error::for_path("create", data_directory))?;
+        register.add_record(DeviceRecord {
+            device: *device,
+            name: name.clone(),
+            is_archive: *is_archive,
+            is_revoked: false,
+            public_key: Some(hex::encode(get_public_key(key).0)),
+        });
     }
     register.save()?;
-    enrollments.par_iter().try_for_each(|(device, enrollment)| write_identity(authority, *device, enrollment))
+    enrollments.par_iter().zip(&keys).try_for_each(|((device, enrollment), key)| {
+        let parameters = build_device_parameters(*device, &enrollment.name, enrollment.is_archive);
+        let chain = issuer.issue_chain(&parameters, &get_public_key(key));
+        write_identity(&enrollment.data_directory, &encode_pem(key, &chain))
+    })
 }
 
-fn validate_enrollment(Enrollment { data_directory, name, .. }: &Enrollment) -> Result<()> {
-    if !(1..=MAX_DEVICE_NAME_LENGTH).contains(&name.len()) || name.contains(char::is_control) {
-        return Err(Error::InvalidArgument(format!(
-            "device name {name:?} must have 1 to {MAX_DEVICE_NAME_LENGTH} bytes and no control characters"
-        )));
-    }
-    let mut entries = match fs::read_dir(data_directory) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
-        entries => entries.map_err(Error::for_path("list", data_directory))?,
-    };
-    // The root of a newly formatted ext4 volume holds `lost+found`.
-    if entries.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found")) {
-        let directory = data_directory.display();
-        return Err(Error::InvalidArgument(format!("data directory {directory} is not empty")));
+fn validate_enrollments(
+    issuer: &Issuer,
+    register: &Register,
+    enrollments: &[(DeviceId, Enrollment)],
+) -> Result<()> {
+    let (is_free, mut devices, mut directories) =
+        (register.build_free_check(), HashSet::new(), HashSet::new());
+    for &(device, Enrollment { ref data_directory, ref name, is_archive }) in enrollments {
+        validate_name("device", name)?;
+        check_role(issuer, is_archive)?;
+        check_empty_directory("data directory", data_directory)?;
+        if !is_free(device) || !devices.insert(device) {
+            let (index, maximum) = (device.0, DeviceId::MAX.0);
+            return Err(Error::InvalidArgument(format!(
+                "device index {index} is taken or exceeds {maximum}, or is not among those of this delegate"
+            )));
+        }
+        if !directories.insert(data_directory) {
+            let directory = data_directory.display();
+            return Err(Error::InvalidArgument(format!("data directory {directory} is listed twice")));
+        }
     }
     Ok(())
 }
 
-fn write_identity(authority: &Authority, device: DeviceId, enrollment: &Enrollment) -> Result<()> {
-    let key = derive_key(rand::random());
-    let certificate = build_device_parameters(device, &enrollment.name, enrollment.is_archive)
-        .signed_by(&key, authority)
-        .expect("a UTF-8 name and a serial number can always be encoded");
-    let identity = key.serialize_pem() + &certificate.pem() + &authority.pem();
-    let token = generate_token();
-    let directory = &enrollment.data_directory;
-    replace_file(&directory.join(TOKEN_FILE_NAME), token.as_bytes())
-        .and_then(|()| replace_file(&directory.join(IDENTITY_FILE_NAME), identity.as_bytes()))
+/// `noun` says what has the name.
+pub(crate) fn validate_name(noun: &str, name: &str) -> Result<()> {
+    if !(1..=MAX_DEVICE_NAME_LENGTH).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(Error::InvalidArgument(format!(
+            "{noun} name {name:?} must have 1 to {MAX_DEVICE_NAME_LENGTH} bytes and no control characters"
+        )));
+    }
+    Ok(())
+}
+
+pub(super) fn check_role(issuer: &Issuer, is_archive: bool) -> Result<()> {
+    if is_archive && issuer.is_delegate() {
+        let message = "a delegate cannot enroll an archive; use the fleet's own directory";
+        return Err(Error::InvalidArgument(message.to_owned()));
+    }
+    Ok(())
+}
+
+/// Writes a new API token and the identity `pem`.
+pub(super) fn write_identity(directory: &Path, pem: &str) -> Result<()> {
+    replace_file(&directory.join(TOKEN_FILE_NAME), generate_token().as_bytes())
+        .and_then(|()| replace_file(&directory.join(IDENTITY_FILE_NAME), pem.as_bytes()))
         .and_then(|()| sync_parent_directory(directory))
         .map_err(Error::for_path("write to", directory))
 }

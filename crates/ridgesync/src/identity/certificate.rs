@@ -2,10 +2,14 @@
 //!
 //! A device certificate is X.509 with an Ed25519 key and no extensions, about 200 bytes. Its serial
 //! number is a role byte and the 24-bit device index, and its common name is the device name.
+//!
+//! A delegate's certificate can stand between it and the authority's. Its serial number is a role byte, and the first
+//! and the end of the indexes that it may certify.
 
+use std::ops::Range;
 use std::time::Duration;
 
-use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, date_time_ymd};
+use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, KeyPair, date_time_ymd};
 use ridgesync_core::{DeviceId, SignedNotice};
 use ring::digest::{SHA256, digest};
 use ring::signature::{ED25519, ED25519_PUBLIC_KEY_LEN, UnparsedPublicKey};
@@ -32,12 +36,32 @@ pub const MAX_DEVICE_NAME_LENGTH: usize = 64;
 
 const TABLET_ROLE: u8 = 1;
 const ARCHIVE_ROLE: u8 = 2;
+const DELEGATE_ROLE: u8 = 3;
 
 /// The DER bytes before the name in a subject that has only a common name of under 118 bytes.
 const SUBJECT_PREFIX_LENGTH: usize = 11;
 
 /// Certificates are checked as of 2020 instead of the wall clock, so no clock locks a device out.
 const VERIFICATION_TIME: Duration = Duration::from_secs(1_600_000_000);
+
+/// An Ed25519 public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct PublicKey(pub [u8; ED25519_PUBLIC_KEY_LEN]);
+
+impl PublicKey {
+    /// The key that `certificate` certifies.
+    pub(crate) fn parse(certificate: &CertificateDer<'_>) -> Result<Self, webpki::Error> {
+        Self::from_key_info(&EndEntityCert::try_from(certificate)?.subject_public_key_info())
+    }
+
+    pub(super) fn is_signer(&self, message: &[u8], signature: &[u8]) -> bool {
+        UnparsedPublicKey::new(&ED25519, self.0).verify(message, signature).is_ok()
+    }
+
+    fn from_key_info(key_info: &[u8]) -> Result<Self, webpki::Error> {
+        key_info.last_chunk().copied().map(Self).ok_or(webpki::Error::BadDer)
+    }
+}
 
 /// The public half of a fleet's certificate authority.
 #[derive(Clone, Debug)]
@@ -53,31 +77,50 @@ impl FleetTrust {
         Ok(Self { anchor, fingerprint })
     }
 
-    /// Checks that the authority signed `certificate`, and returns the device that it names.
+    pub(crate) fn fingerprint(&self) -> &str {
+        &self.fingerprint
+    }
+
+    /// Checks that the authority signed `certificate`, or a delegate in `intermediates` that may certify it, and returns
+    /// the device that it names.
     pub(crate) fn verify_device(
         &self,
         certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
     ) -> Result<DeviceInfo, webpki::Error> {
+        if intermediates.len() > 1 {
+            return Err(webpki::Error::MaximumPathDepthExceeded);
+        }
         EndEntityCert::try_from(certificate)?.verify_for_usage(
             &[webpki::ring::ED25519],
             std::slice::from_ref(&self.anchor),
-            &[],
+            intermediates,
             UnixTime::since_unix_epoch(VERIFICATION_TIME),
             KeyUsage::client_auth(),
             None,
             None,
         )?;
-        self.parse_device(certificate)
+        let info = self.parse_device(certificate)?;
+        for delegate in intermediates {
+            if info.is_archive || !parse_delegated_indexes(delegate)?.contains(&info.device.0) {
+                return Err(webpki::Error::NameConstraintViolation);
+            }
+        }
+        Ok(info)
+    }
+
+    /// Like [`FleetTrust::verify_device`], for a device's certificate followed by its delegate's. Also returns its key.
+    pub(super) fn verify_chain(&self, chain: &[Vec<u8>]) -> Option<(DeviceInfo, PublicKey)> {
+        let chain = Vec::from_iter(chain.iter().map(|bytes| CertificateDer::from(bytes.as_slice())));
+        let (certificate, intermediates) = chain.split_first()?;
+        Some((self.verify_device(certificate, intermediates).ok()?, PublicKey::parse(certificate).ok()?))
     }
 
     /// Whether the authority signed `notice`, or it needs no signature.
     pub(crate) fn is_authentic(&self, notice: &SignedNotice) -> bool {
-        let key_info = &self.anchor.subject_public_key_info;
-        let key = UnparsedPublicKey::new(
-            &ED25519,
-            &key_info[key_info.len().saturating_sub(ED25519_PUBLIC_KEY_LEN)..],
-        );
-        !notice.notice.is_order() || key.verify(&notice.notice.to_bytes(), &notice.signature).is_ok()
+        !notice.notice.is_order()
+            || PublicKey::from_key_info(&self.anchor.subject_public_key_info)
+                .is_ok_and(|key| key.is_signer(&notice.notice.to_bytes(), &notice.signature))
     }
 
     /// Returns the device that a verified `certificate` names.
@@ -101,6 +144,35 @@ pub(super) fn build_authority_parameters() -> CertificateParams {
     let mut parameters = build_parameters("fleet");
     parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     parameters
+}
+
+/// The fields of the certificate of a delegate that may certify tablets with `indexes`.
+pub(super) fn build_delegate_parameters(indexes: &Range<u32>) -> CertificateParams {
+    let serial_number = [&[DELEGATE_ROLE][..], &indexes.start.to_be_bytes(), &indexes.end.to_be_bytes()];
+    let mut parameters = build_parameters("delegate");
+    parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    parameters.serial_number = Some(serial_number.concat().into());
+    parameters
+}
+
+/// The indexes in a delegate's `certificate`, which are never empty.
+pub(super) fn parse_delegated_indexes(certificate: &CertificateDer<'_>) -> Result<Range<u32>, webpki::Error> {
+    let certificate = EndEntityCert::try_from(certificate)?;
+    let parse_serial_number = || {
+        let (&[start, end], []) = certificate.serial().strip_prefix(&[DELEGATE_ROLE])?.as_chunks::<4>()
+        else {
+            return None;
+        };
+        Some(u32::from_be_bytes(start)..u32::from_be_bytes(end)).filter(|indexes| !indexes.is_empty())
+    };
+    parse_serial_number().ok_or(webpki::Error::InvalidSerialNumber)
+}
+
+/// The content of a key file.
+pub(super) fn encode_pem(key: &KeyPair, chain: &[CertificateDer<'_>]) -> String {
+    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+    let certificates = Vec::from_iter(chain.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
+    key.serialize_pem() + &String::from_iter(certificates.iter().map(|pem| pem::encode_config(pem, config)))
 }
 
 /// The fields of a device's certificate.

@@ -8,12 +8,13 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::certificate::{DeviceInfo, FleetTrust};
+use super::issuer::parse_seed;
 use crate::files::open_private_file;
 use crate::storage::read_intact_content;
 use crate::{Error, Result};
 
-/// The device's private key, its certificate and the authority's certificate.
-pub(super) const IDENTITY_FILE_NAME: &str = "identity.pem";
+/// The device's private key, its certificate, its delegate's if it has one, and the authority's.
+pub(crate) const IDENTITY_FILE_NAME: &str = "identity.pem";
 pub(super) const TOKEN_FILE_NAME: &str = "api-token";
 
 /// Reads which device `data_directory` belongs to. The node may be running.
@@ -63,7 +64,10 @@ pub(super) fn generate_token() -> String {
 pub(crate) struct Identity {
     pub info: DeviceInfo,
     pub key: PrivateKeyDer<'static>,
-    pub certificate: CertificateDer<'static>,
+    /// The 32 bytes from which `key` is derived.
+    pub seed: [u8; 32],
+    /// The device's certificate, and its delegate's if it has one.
+    pub chain: Vec<CertificateDer<'static>>,
     pub trust: FleetTrust,
 }
 
@@ -74,13 +78,17 @@ impl Identity {
             .map_err(|reason| Error::invalid_file(&data_directory.join(IDENTITY_FILE_NAME), reason))
     }
 
-    fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
-        let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
-        let [certificate, authority] = <[_; 2]>::try_from(certificates)
-            .map_err(|found| format!("expected 2 certificates, found {}", found.len()))?;
-        let trust = FleetTrust::new(&authority)?;
-        let info = trust.verify_device(&certificate)?;
-        Ok(Self { info, key: PrivateKeyDer::from_pem_slice(pem)?, certificate, trust })
+    pub(super) fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let mut chain = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+        let [certificate, intermediates @ .., authority] = chain.as_slice() else {
+            return Err(format!("expected 2 certificates, found {}", chain.len()).into());
+        };
+        let trust = FleetTrust::new(authority)?;
+        let info = trust.verify_device(certificate, intermediates)?;
+        chain.pop();
+        let key = PrivateKeyDer::from_pem_slice(pem)?;
+        let seed = parse_seed(key.secret_der()).ok_or("the private key is not an Ed25519 key")?;
+        Ok(Self { info, key, seed, chain, trust })
     }
 }
 

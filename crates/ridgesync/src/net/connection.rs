@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::stream::{FuturesUnordered, StreamExt};
-use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::addresses::resolve_address;
 use super::metered_stream::{ByteCounts, MeteredStream};
+use super::redialer::Redialer;
+use super::tcp_options::{SocketMonitor, enable_fast_open_connect, select_bbr};
 use super::tls::{self, RevocationCheck};
 use crate::identity::{FleetTrust, Identity};
 use crate::{DeviceInfo, Error, Result};
@@ -38,6 +39,9 @@ const TCP_KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
 /// A host's next address is dialed after this long without a connection: more than both handshakes take by satellite.
 const NEXT_ADDRESS_DELAY: Duration = Duration::from_secs(3);
 
+/// On a link with a shorter round trip, any congestion control recovers from a loss at once, and BBR's pacing costs CPU time.
+const MIN_BBR_ROUND_TRIP: Duration = Duration::from_millis(100);
+
 /// How long a closed connection waits for the peer to close it too.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -46,21 +50,59 @@ const LISTEN_BACKLOG: u32 = 4096;
 
 pub(crate) type Stream = TlsStream<MeteredStream>;
 
+/// Names a session in a redial. Both sides derive it from the keys of the session's first connection.
+pub(crate) type SessionToken = [u8; 16];
+
 /// An authenticated connection.
 pub(crate) struct Connection {
-    pub reader: ReadHalf<Stream>,
-    pub writer: WriteHalf<Stream>,
+    pub stream: Stream,
     pub peer: DeviceInfo,
     pub address: SocketAddr,
     pub local_address: SocketAddr,
     pub round_trip: Duration,
+    /// On the dialer, the time of both handshakes.
+    pub dial_duration: Duration,
     pub has_common_codec: bool,
+    /// Whether the dialer continues an open session on it.
+    pub is_redial: bool,
+    pub token: SessionToken,
     pub counts: Arc<ByteCounts>,
+    /// On the dialer.
+    pub redialer: Option<Redialer>,
+}
+
+impl Connection {
+    pub(crate) fn create_monitor(&self) -> SocketMonitor {
+        SocketMonitor::new(self.stream.get_ref().0.socket())
+    }
+
+    /// Counts the bytes of a redial with those of its session.
+    pub(crate) fn share_counts(&mut self, counts: Arc<ByteCounts>) {
+        self.stream.get_mut().0.share_counts(counts.clone());
+        self.counts = counts;
+    }
+
+    /// Ends the TCP stream after what has been flushed. Frames delimit themselves, so the 24 bytes of a
+    /// TLS `close_notify` would add nothing.
+    pub(crate) async fn close_gracefully(self) {
+        let stream = match self.stream {
+            TlsStream::Client(stream) => stream.into_inner().0,
+            TlsStream::Server(stream) => stream.into_inner().0,
+        };
+        stream.close_gracefully(LINGER_TIMEOUT).await;
+    }
+
+    /// Resets the connection, so that the kernel sends none of its queued bytes again.
+    pub(crate) fn abort(self) {
+        let _ = socket2::SockRef::from(self.stream.get_ref().0.socket()).set_linger(Some(Duration::ZERO));
+    }
 }
 
 /// Authenticates connections as one device.
+#[derive(Clone)]
 pub(crate) struct Endpoint {
     connector: TlsConnector,
+    redial_connector: TlsConnector,
     acceptor: TlsAcceptor,
     trust: FleetTrust,
     handshake_timeout: Duration,
@@ -73,8 +115,16 @@ impl Endpoint {
         handshake_timeout: Duration,
     ) -> Result<Self, rustls::Error> {
         let (client, server) = tls::build_configs(identity, is_revoked)?;
-        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
-        Ok(Self { connector, acceptor, trust: identity.trust.clone(), handshake_timeout })
+        let mut redial_client = client.clone();
+        redial_client.alpn_protocols = vec![tls::get_redial_name().into_bytes()];
+        let [connector, redial_connector] = [client, redial_client].map(|config| Arc::new(config).into());
+        Ok(Self {
+            connector,
+            redial_connector,
+            acceptor: Arc::new(server).into(),
+            trust: identity.trust.clone(),
+            handshake_timeout,
+        })
     }
 
     /// Dials `address`, which is `HOST:PORT`. The host's socket addresses are tried in order, and an attempt stays open
@@ -116,27 +166,53 @@ impl Endpoint {
         address: &str,
         connect_timeout: Duration,
     ) -> Result<Connection> {
-        let socket = limit_duration(TcpStream::connect(socket_address), address, connect_timeout).await?;
-        self.run_handshake(socket, address, async |stream: MeteredStream, address: SocketAddr| {
+        let dial_start = Instant::now();
+        let connect = async {
+            let socket = create_socket(socket_address)?;
+            enable_fast_open_connect(&socket);
+            socket.connect(socket_address).await
+        };
+        let socket = limit_duration(connect, address, connect_timeout).await?;
+        // With Fast Open the SYN waits for the first write, so the TLS handshake can include TCP's.
+        let (is_syn_deferred, monitor) = (socket.peer_addr().is_err(), SocketMonitor::new(&socket));
+        let handshake =
+            self.run_handshake((socket, socket_address), address, async |stream: MeteredStream| {
+                let start = Instant::now();
+                let counts = stream.counts.clone();
+                let wait_for_silence = async {
+                    sleep(connect_timeout).await;
+                    if counts.get_received() > 0 {
+                        std::future::pending::<()>().await
+                    }
+                    io::Error::other(format!("no answer in {} s", connect_timeout.as_secs()))
+                };
+                let stream = tokio::select! {
+                    stream = self.connector.connect(socket_address.ip().into(), stream) => stream?,
+                    error = wait_for_silence => return Err(error),
+                };
+                let syn_delay = if is_syn_deferred { monitor.measure_syn_delay() } else { Duration::ZERO };
+                Ok((stream.into(), start.elapsed().saturating_sub(syn_delay)))
+            });
+        let redialer = Redialer { endpoint: self.clone(), address: socket_address };
+        let connection = handshake.await?;
+        Ok(Connection { redialer: Some(redialer), dial_duration: dial_start.elapsed(), ..connection })
+    }
+
+    pub(super) async fn authenticate_redial(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> Result<Connection> {
+        self.run_handshake((socket, address), &address.to_string(), async |stream: MeteredStream| {
             let start = Instant::now();
-            let counts = stream.counts.clone();
-            let wait_for_silence = async {
-                sleep(connect_timeout).await;
-                if counts.get_received() > 0 {
-                    std::future::pending().await
-                }
-            };
-            tokio::select! {
-                stream = self.connector.connect(address.ip().into(), stream) => Ok((stream?.into(), start.elapsed())),
-                () = wait_for_silence => Err(io::Error::other(format!("no answer in {} s", connect_timeout.as_secs()))),
-            }
+            Ok((self.redial_connector.connect(address.ip().into(), stream).await?.into(), start.elapsed()))
         })
         .await
     }
 
     /// Authenticates a connection that the listener accepted from `address`.
     pub(crate) async fn accept(&self, socket: TcpStream, address: SocketAddr) -> Result<Connection> {
-        self.run_handshake(socket, &address.to_string(), async |stream: MeteredStream, _| {
+        self.run_handshake((socket, address), &address.to_string(), async |stream: MeteredStream| {
             // The round trip runs from the client's first flight to its second.
             stream.wait_until_readable().await?;
             let start = Instant::now();
@@ -154,46 +230,52 @@ impl Endpoint {
 
     async fn run_handshake(
         &self,
-        socket: TcpStream,
+        (socket, socket_address): (TcpStream, SocketAddr),
         address_text: &str,
-        handshake: impl AsyncFnOnce(MeteredStream, SocketAddr) -> io::Result<(Stream, Duration)>,
+        handshake: impl AsyncFnOnce(MeteredStream) -> io::Result<(Stream, Duration)>,
     ) -> Result<Connection> {
         let establish = async {
-            let (address, local_address) = (configure_socket(&socket)?, socket.local_addr()?);
-            let (stream, round_trip) =
-                handshake(MeteredStream::new(socket, MAX_HANDSHAKE_LENGTH), address).await?;
-            Ok::<_, io::Error>((stream, address, local_address, round_trip))
+            configure_socket(&socket)?;
+            let local_address = socket.local_addr()?;
+            let (stream, round_trip) = handshake(MeteredStream::new(socket, MAX_HANDSHAKE_LENGTH)).await?;
+            Ok::<_, io::Error>((stream, local_address, round_trip))
         };
         let address = address_text.to_owned();
-        let (mut stream, socket_address, local_address, round_trip) =
-            match timeout(self.handshake_timeout, establish).await {
-                Ok(Ok(established)) => established,
-                Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
-                    return Err(Error::Handshake { address, reason: tls::describe_error(&cause) });
-                }
-                Ok(Err(cause)) => return Err(Error::Connect { address, reason: cause.to_string() }),
-                Err(_) => return Err(Error::Connect { address, reason: "the handshake timed out".into() }),
-            };
+        let (mut stream, local_address, round_trip) = match timeout(self.handshake_timeout, establish).await {
+            Ok(Ok(established)) => established,
+            Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
+                return Err(Error::Handshake { address, reason: tls::describe_error(&cause) });
+            }
+            Ok(Err(cause)) => return Err(Error::Connect { address, reason: cause.to_string() }),
+            Err(_) => return Err(Error::Connect { address, reason: "the handshake timed out".into() }),
+        };
+        let token = export_token(&stream);
         let (metered_stream, state) = stream.get_mut();
         if state.alpn_protocol().is_none() {
             return Err(Error::Handshake { address, reason: tls::describe_version_mismatch() });
         }
         let has_common_codec = state.alpn_protocol() == Some(tls::get_codec_name().as_bytes());
+        let is_redial = state.alpn_protocol() == Some(tls::get_redial_name().as_bytes());
         let certificate = state.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(|certificate| self.trust.parse_device(certificate).ok());
         let peer = peer.expect("the verifier has parsed the peer's certificate");
         metered_stream.end_handshake();
         let counts = metered_stream.counts.clone();
-        let (reader, writer) = tokio::io::split(stream);
+        if round_trip >= MIN_BBR_ROUND_TRIP {
+            select_bbr(metered_stream.socket());
+        }
         Ok(Connection {
-            reader,
-            writer,
+            stream,
             peer,
             address: socket_address,
             local_address,
             round_trip,
+            dial_duration: Duration::ZERO,
             has_common_codec,
+            is_redial,
+            token,
             counts,
+            redialer: None,
         })
     }
 }
@@ -211,19 +293,18 @@ async fn limit_duration<T>(
         .map_err(|cause| connect_error(cause.to_string()))
 }
 
-/// Ends the TCP stream after what has been flushed. Frames delimit themselves, so the 24 bytes of a
-/// TLS `close_notify` would add nothing.
-pub(crate) async fn close_stream(reader: ReadHalf<Stream>, writer: WriteHalf<Stream>) {
-    let stream = match reader.unsplit(writer) {
-        TlsStream::Client(stream) => stream.into_inner().0,
-        TlsStream::Server(stream) => stream.into_inner().0,
+fn export_token(stream: &Stream) -> SessionToken {
+    let (token, label) = (SessionToken::default(), b"EXPORTER-ridgesync-session");
+    let result = match stream {
+        TlsStream::Client(stream) => stream.get_ref().1.export_keying_material(token, label, None),
+        TlsStream::Server(stream) => stream.get_ref().1.export_keying_material(token, label, None),
     };
-    stream.close_gracefully(LINGER_TIMEOUT).await;
+    result.expect("the handshake is complete")
 }
 
 /// Listens on `address`, also while connections of an earlier process linger there.
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    let socket = create_socket(address)?;
     #[cfg(unix)]
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -241,8 +322,11 @@ pub(crate) fn validate_address(address: &str) -> Result<()> {
     }
 }
 
-/// Returns the peer's address.
-fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
+fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
+}
+
+fn configure_socket(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     #[cfg(any(target_os = "linux", target_os = "android"))]
     if let Err(error) = socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH) {
@@ -252,7 +336,7 @@ fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
     if let Err(error) = socket2::SockRef::from(socket).set_tcp_keepalive(&TCP_KEEPALIVE) {
         tracing::debug!(%error, "cannot enable TCP keepalive");
     }
-    socket.peer_addr()
+    Ok(())
 }
 
 #[cfg(test)]
@@ -294,15 +378,15 @@ mod tests {
         let (address, sent) = (listener.local_addr().unwrap().to_string(), vec![7; 100_000]);
         let dial = async {
             let mut connection = dialer.connect(&address, Duration::MAX).await.unwrap();
-            connection.writer.write_all(&sent).await.unwrap();
-            connection.writer.flush().await.unwrap();
+            connection.stream.write_all(&sent).await.unwrap();
+            connection.stream.flush().await.unwrap();
             connection
         };
         let accept = async {
             let (socket, address) = listener.accept().await.unwrap();
             let mut connection = acceptor.accept(socket, address).await.unwrap();
             let mut received = vec![0; sent.len()];
-            connection.reader.read_exact(&mut received).await.unwrap();
+            connection.stream.read_exact(&mut received).await.unwrap();
             received
         };
         assert_eq!(tokio::join!(dial, accept).1, sent);

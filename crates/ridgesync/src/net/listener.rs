@@ -9,9 +9,12 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::connection::bind_listener;
+use super::tcp_options::enable_fast_open_accept;
 
-/// An invalidated socket may never become readable, so its pending error is polled at this interval.
-const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// An invalidated socket may never become readable, so its pending error is polled at this interval. Linux reports a
+/// socket that was shut down or destroyed as readable, so there the poll is rare, and an idle tablet stays asleep.
+const CHECK_INTERVAL: Duration =
+    Duration::from_secs(if cfg!(any(target_os = "linux", target_os = "android")) { 600 } else { 5 });
 
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -22,6 +25,7 @@ pub(crate) struct Listener {
     address: SocketAddr,
     /// `None` from a failure until the address is bound again.
     socket: Option<TcpListener>,
+    has_fast_open: bool,
     failure_count: usize,
     error: watch::Sender<Option<String>>,
 }
@@ -30,7 +34,19 @@ impl Listener {
     pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = bind_listener(address)?;
         let address = socket.local_addr()?;
-        Ok(Self { address, socket: Some(socket), failure_count: 0, error: watch::Sender::new(None) })
+        Ok(Self {
+            address,
+            socket: Some(socket),
+            has_fast_open: false,
+            failure_count: 0,
+            error: watch::Sender::new(None),
+        })
+    }
+
+    /// Accepts data in a SYN. That can arrive twice, so it must be harmless, as the first message of a TLS handshake is.
+    pub(crate) fn enable_fast_open(&mut self) {
+        self.has_fast_open = true;
+        self.socket.iter().for_each(enable_fast_open_accept);
     }
 
     /// The address, with the actual port. It stays the same when the socket is replaced.
@@ -75,6 +91,9 @@ impl Listener {
         match bind_listener(self.address) {
             Ok(socket) => {
                 tracing::info!(address = %self.address, "listening again");
+                if self.has_fast_open {
+                    enable_fast_open_accept(&socket);
+                }
                 self.socket = Some(socket);
                 self.error.send_replace(None);
             }

@@ -12,11 +12,13 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-/// The bytes of a TCP stream so far, TLS included.
+/// The bytes of a session's TCP streams so far, TLS included.
 #[derive(Debug, Default)]
 pub(crate) struct ByteCounts {
     sent: AtomicU64,
-    received: AtomicU64,
+    read_count: AtomicU64,
+    /// What the handshakes of redials have received. It does not show that the peer's session works.
+    redial_received: AtomicU64,
     last_read_at: Mutex<Option<Instant>>,
 }
 
@@ -26,7 +28,12 @@ impl ByteCounts {
     }
 
     pub(crate) fn get_received(&self) -> u64 {
-        self.received.load(Ordering::Relaxed)
+        self.get_read_count() + self.redial_received.load(Ordering::Relaxed)
+    }
+
+    /// The received bytes without the handshakes of redials.
+    pub(crate) fn get_read_count(&self) -> u64 {
+        self.read_count.load(Ordering::Relaxed)
     }
 
     /// The time since the last read.
@@ -53,6 +60,17 @@ impl MeteredStream {
         if let Err(error) = socket2::SockRef::from(&self.socket).set_keepalive(false) {
             tracing::debug!(%error, "cannot disable TCP keepalive");
         }
+    }
+
+    /// Adds the bytes so far, which are those of a redial's handshake, to `counts`, and counts all further ones there.
+    pub(super) fn share_counts(&mut self, counts: Arc<ByteCounts>) {
+        counts.sent.fetch_add(self.counts.get_sent(), Ordering::Relaxed);
+        counts.redial_received.fetch_add(self.counts.get_received(), Ordering::Relaxed);
+        self.counts = counts;
+    }
+
+    pub(super) fn socket(&self) -> &TcpStream {
+        &self.socket
     }
 
     pub(super) async fn wait_until_readable(&self) -> io::Result<()> {
@@ -89,7 +107,7 @@ impl AsyncRead for MeteredStream {
         }
         let length_before = buffer.filled().len();
         ready!(Pin::new(&mut self.socket).poll_read(context, buffer))?;
-        self.counts.received.fetch_add((buffer.filled().len() - length_before) as u64, Ordering::Relaxed);
+        self.counts.read_count.fetch_add((buffer.filled().len() - length_before) as u64, Ordering::Relaxed);
         *self.counts.last_read_at.lock() = Some(Instant::now());
         Poll::Ready(Ok(()))
     }

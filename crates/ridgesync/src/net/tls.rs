@@ -1,4 +1,5 @@
-//! Mutual TLS 1.3 with the fewest bytes: one key share, one signature scheme, one certificate a side.
+//! Mutual TLS 1.3 with the fewest bytes: one key share, one signature scheme, one certificate a side, or two
+//! for a tablet that a delegate has enrolled.
 //!
 //! Session tickets are off. journal/decisions/tls.md has the byte counts with and without them.
 
@@ -41,6 +42,11 @@ pub(super) fn get_codec_name() -> String {
     format!("{}+{CODEC_VERSION}", get_protocol_name())
 }
 
+/// The ALPN name of a connection that continues the byte stream of an open session.
+pub(super) fn get_redial_name() -> String {
+    format!("{}/redial", get_protocol_name())
+}
+
 pub(super) fn build_configs(
     identity: &Identity,
     is_revoked: RevocationCheck,
@@ -54,7 +60,7 @@ pub(super) fn build_configs(
     let verifier =
         FleetVerifier { trust: identity.trust.clone(), own_device: identity.info.device, is_revoked };
     let verifier = Arc::new(verifier);
-    let chain = vec![identity.certificate.clone()];
+    let chain = identity.chain.clone();
 
     let mut client = ClientConfig::builder_with_provider(provider.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -69,7 +75,7 @@ pub(super) fn build_configs(
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_client_cert_verifier(verifier)
         .with_single_cert(chain, identity.key.clone_key())?;
-    server.alpn_protocols.clone_from(&client.alpn_protocols);
+    server.alpn_protocols = [&client.alpn_protocols[..], &[get_redial_name().into_bytes()]].concat();
     server.session_storage = Arc::new(NoServerSessionStorage {});
     server.send_tls13_tickets = 0;
     Ok((client, server))
@@ -112,8 +118,16 @@ struct FleetVerifier {
 }
 
 impl FleetVerifier {
-    fn verify_peer(&self, certificate: &CertificateDer<'_>) -> Result<(), Error> {
-        let peer = self.trust.verify_device(certificate).map_err(|_| CertificateError::UnknownIssuer)?.device;
+    fn verify_peer(
+        &self,
+        certificate: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+    ) -> Result<(), Error> {
+        let peer = self
+            .trust
+            .verify_device(certificate, intermediates)
+            .map_err(|_| CertificateError::UnknownIssuer)?
+            .device;
         if peer == self.own_device {
             return Err(CertificateError::ApplicationVerificationFailure.into());
         }
@@ -158,12 +172,12 @@ impl ServerCertVerifier for FleetVerifier {
     fn verify_server_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        intermediates: &[CertificateDer<'_>],
         _server_name: &ServerName<'_>,
         _ocsp_response: &[u8],
         _now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify_peer(certificate).map(|()| ServerCertVerified::assertion())
+        self.verify_peer(certificate, intermediates).map(|()| ServerCertVerified::assertion())
     }
 
     define_signature_methods!();
@@ -177,10 +191,10 @@ impl ClientCertVerifier for FleetVerifier {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer<'_>,
-        _intermediates: &[CertificateDer<'_>],
+        intermediates: &[CertificateDer<'_>],
         _now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify_peer(certificate).map(|()| ClientCertVerified::assertion())
+        self.verify_peer(certificate, intermediates).map(|()| ClientCertVerified::assertion())
     }
 
     define_signature_methods!();

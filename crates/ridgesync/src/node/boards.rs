@@ -1,10 +1,11 @@
 //! Listing, renaming and closing boards, and reviewing their conflicts.
 
-use ridgesync_core::items::{BoardUpdate, ConflictId};
+use ridgesync_core::items::{BoardUpdate, ConflictId, Value};
 use ridgesync_core::{ArchiveTime, BoardId, BoardInfo, BoardStatus, Dot, View};
 
 use super::Node;
 use crate::conflicts::{self, ConflictList, ConflictsQuery};
+use crate::restricted::{WriteGuard, present_changes};
 use crate::{Error, Result};
 
 impl Node {
@@ -59,7 +60,14 @@ impl Node {
         if name.is_none() && closed.is_none() {
             return Err(Error::InvalidArgument("name and closed are absent: expected at least one".into()));
         }
+        let access = self.0.access.clone();
         let write = self.writer().write_once(request_id.clone(), move |context| {
+            let guard = WriteGuard::new(&access, context.replica, request_id.as_deref())?;
+            guard.check_boards(&[board])?;
+            let name = name.as_ref().map(|name| guard.seal_name(board, name)).transpose()?;
+            let expected_name =
+                expected_name.as_ref().map(|name| guard.find_stored_name(board, name)).transpose()?;
+            drop(guard);
             let expected = BoardUpdate { name: expected_name.as_deref(), closed: expected_closed };
             context.replica.check_board_properties(board, expected, request_id.as_deref())?;
             let update = BoardUpdate { name: name.as_deref(), closed };
@@ -72,7 +80,14 @@ impl Node {
     pub async fn list_conflicts(&self, query: ConflictsQuery) -> Result<ConflictList> {
         let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
         let read = self.run_query(query.board, move |view, reader| {
-            conflicts::list_conflicts(view, reader, &index, &query, now_s)
+            let mut list = conflicts::list_conflicts(view, reader, &index, &query, now_s)?;
+            for conflict in &mut list.conflicts {
+                let mut title = conflict.title.take().map(Value::Text);
+                view.present_values(conflict.board, &mut title);
+                conflict.title = if let Some(Value::Text(title)) = title { Some(title) } else { None };
+                present_changes(view, &mut conflict.cause);
+            }
+            Ok(list)
         });
         let mut list = read.await?;
         for cause in list.conflicts.iter_mut().filter_map(|conflict| conflict.cause.as_mut()) {
@@ -83,8 +98,10 @@ impl Node {
 
     /// Commits a transaction that removes the conflicts `ids` from the list of each device that it reaches.
     pub async fn accept_conflicts(&self, ids: Vec<ConflictId>, request_id: Option<String>) -> Result<Dot> {
+        let access = self.0.access.clone();
         self.writer()
             .write_once(request_id.clone(), move |context| {
+                WriteGuard::new(&access, context.replica, request_id.as_deref())?.check_conflicts(&ids)?;
                 context.replica.accept_conflicts(&ids, request_id.as_deref(), context.now)
             })
             .await

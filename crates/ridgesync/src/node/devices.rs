@@ -23,6 +23,14 @@ impl Node {
         Ok(statuses.collect())
     }
 
+    /// The active boards of `device`, or `None` if it is another one and no report with them has arrived.
+    pub async fn list_device_boards(&self, device: DeviceId) -> Result<Option<Vec<BoardId>>> {
+        if device == self.0.info.device {
+            return Ok(Some(self.view().boards().keys().copied().collect()));
+        }
+        self.read_store(move |published| published.view.list_reported_boards(&published.reader, device)).await
+    }
+
     /// On an archive, the devices that store a board of `transaction`, or `None` if it does not show that transaction.
     pub async fn list_holders(&self, transaction: Dot) -> Result<Option<TransactionHolders>> {
         self.list_board_holders(transaction, None).await

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{Network, Node};
 use crate::net::Connection;
+use crate::net::OWN_REVOCATION_REASON;
 use crate::{Error, PeerConfig, PeerFailure, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -110,7 +111,10 @@ pub(super) async fn keep_peer_connected(
                 let previous = failure.lock().take();
                 session.wait_for_end().await;
                 let report = session.build_report();
-                if report.complete || report.entries_sent + report.entries_received > 0 {
+                // A first flight counts as sent although the peer refuses the certificate.
+                let is_refused =
+                    report.error.as_ref().is_some_and(|error| error.contains(OWN_REVOCATION_REASON));
+                if report.complete || (report.entries_sent + report.entries_received > 0 && !is_refused) {
                     delay = MIN_RETRY_DELAY;
                 }
                 *failure.lock() = previous.filter(|_| !report.complete);

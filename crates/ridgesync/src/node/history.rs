@@ -11,6 +11,7 @@ use crate::history::{
     self, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryIndex, ItemHistory, ItemHistoryQuery,
     QueryReader,
 };
+use crate::restricted::present_changes;
 use crate::{Error, Result};
 
 /// A query scans the entries of at most this long, about 100 in a fleet of 4,000 tablets.
@@ -22,7 +23,9 @@ impl Node {
     pub async fn read_item_history(&self, board: BoardId, query: ItemHistoryQuery) -> Result<ItemHistory> {
         let (limit, index) = (query.get_limit()?, self.0.history_index.clone());
         let read = self.run_query(Some(board), move |view, reader| {
-            history::read_item_history(view, reader, &index, board, &query, limit)
+            let mut history = history::read_item_history(view, reader, &index, board, &query, limit)?;
+            present_changes(view, &mut history.changes);
+            Ok(history)
         });
         let mut history = read.await?;
         self.add_device_names(&mut history.changes);
@@ -42,11 +45,11 @@ impl Node {
         item: String,
     ) -> Result<(View, Option<(Dot, u64)>)> {
         let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
-        let publisher = self.writer().publisher.clone();
+        let (publisher, access) = (self.writer().publisher.clone(), self.0.access.clone());
         let read = self.run_query(None, move |view, reader| {
             let list_later = |transaction| publisher.list_transactions_from(board, transaction);
             Ok((
-                view.clone(),
+                access.present_view(view.clone()),
                 history::find_last_change(view, reader, &index, (board, &item), now_s, list_later)?,
             ))
         });
@@ -61,7 +64,9 @@ impl Node {
     ) -> Result<DeviceChanges> {
         let limit = query.get_limit()?;
         let read = self.run_query(None, move |view, reader| {
-            history::read_device_changes(view, reader, device, &query, limit)
+            let mut page = history::read_device_changes(view, reader, device, &query, limit)?;
+            present_changes(view, &mut page.changes);
+            Ok(page)
         });
         let mut page = read.await?;
         self.add_device_names(&mut page.changes);
@@ -78,7 +83,7 @@ impl Node {
         names.into_iter().filter(|(_, other)| other == name).map(|(device, _)| device).collect()
     }
 
-    /// Runs `query` on a view in which `board` is active. Dropping the future or a shutdown ends it at its next read.
+    /// Runs `query` on a view in which `board` is active, and whose slots are sealed as the log is. Dropping the future or a shutdown ends it at its next read.
     pub(super) async fn run_query<T: Send + 'static>(
         &self,
         board: Option<BoardId>,
@@ -86,18 +91,14 @@ impl Node {
     ) -> Result<T> {
         let cancellation = self.0.network.shutdown.child_token();
         let _guard = cancellation.clone().drop_guard();
+        let access = self.0.access.clone();
         let read = self.read_store(move |published| {
-            if let Some(Err(error)) = board.map(|board| published.view.get_board(board)) {
+            let view = &access.filter_view(published.view.clone());
+            if let Some(Err(error)) = board.map(|board| view.get_board(board)) {
                 return Ok(Err(error.into()));
             }
-            let result = query(
-                &published.view,
-                &QueryReader {
-                    view: &published.view,
-                    reader: &published.reader,
-                    cancellation: &cancellation,
-                },
-            );
+            let result =
+                query(view, &QueryReader { view, reader: &published.reader, cancellation: &cancellation });
             // A cancellation must not be reported as an error of the store.
             if cancellation.is_cancelled() { Ok(Err(Error::ShutDown)) } else { result.map(Ok) }
         });

@@ -85,7 +85,8 @@ fn resolve_boards(view: &View, references: &[String], defaults: &[BoardId]) -> R
     let keys = Vec::from_iter(boards.iter().map(|board| {
         (
             board.id,
-            [view.get_latest_board_name(board.id), board.name.as_deref()].map(|name| name.map(fold_name)),
+            [view.get_latest_board_name(board.id), board.name.clone()]
+                .map(|name| name.as_deref().map(fold_name)),
         )
     }));
     let resolve_board = |(index, reference): (usize, &String)| {
@@ -108,7 +109,7 @@ fn resolve_boards(view: &View, references: &[String], defaults: &[BoardId]) -> R
 }
 
 impl SyncReport {
-    fn add_earlier_session(mut self, earlier: &Self) -> Self {
+    pub(super) fn add_earlier_session(mut self, earlier: &Self) -> Self {
         self.bytes_sent += earlier.bytes_sent;
         self.bytes_received += earlier.bytes_received;
         self.entries_sent += earlier.entries_sent;

@@ -6,12 +6,15 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::Network;
 use crate::net::{BoundedListener, ConnectionLimits, Listener};
+use crate::session::RedialRequest;
 use crate::{SessionKind, SyncOptions};
 
-pub(super) async fn accept_connections(network: Arc<Network>, listener: Listener, relay: bool) {
+pub(super) async fn accept_connections(network: Arc<Network>, mut listener: Listener, relay: bool) {
+    listener.enable_fast_open();
     let (limits, registry) = (ConnectionLimits::read_from_process(), &network.host.registry);
     let mut listener = BoundedListener::new(listener, limits.handshake_count, Duration::ZERO);
     let session_limit = Arc::new(Mutex::new(limits.session_count));
@@ -36,6 +39,14 @@ async fn start_session(
 ) {
     let start = Instant::now();
     match network.endpoint.accept(socket, address).await {
+        Ok(mut connection) if connection.is_redial => {
+            // The dialer closes it if its old connection has recovered meanwhile.
+            if let Ok(Ok(request)) =
+                timeout(network.host.silence_timeout, RedialRequest::read_from(&mut connection)).await
+            {
+                network.host.registry.continue_session(connection, request);
+            }
+        }
         Ok(connection) => {
             let session_limit = session_limit.lock();
             if network.host.registry.count_sessions() >= *session_limit {

@@ -1,7 +1,12 @@
 //! The handle of a running device.
 
+mod access_groups;
+mod activity;
 mod alerts;
+mod assignments;
+mod attachments;
 mod boards;
+mod bundles;
 mod devices;
 mod dialer;
 mod disk_usage;
@@ -13,14 +18,15 @@ mod neighbors;
 mod peer_file;
 mod peers;
 mod queries;
+mod signatures;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Once;
-use ridgesync_core::items::Operation;
+use parking_lot::{Mutex, Once};
+use ridgesync_core::items::{ItemIdGenerator, Operation};
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
     BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice, View,
@@ -29,14 +35,17 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+pub use self::activity::ActivityWatcher;
 pub use self::alerts::AlertSubscription;
 use self::dialer::JoinStep;
 use self::peers::Peers;
+use crate::assignments::AssignmentFollower;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::history::HistoryIndex;
-use crate::identity::Identity;
+use crate::identity::{DeviceSigner, Identity};
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
+use crate::restricted::{BoardAccess, WriteGuard};
 use crate::session::SessionHost;
 use crate::storage::DirectoryLock;
 use crate::writer::Writer;
@@ -54,12 +63,16 @@ pub struct Node(Arc<NodeState>);
 
 struct NodeState {
     info: DeviceInfo,
+    signer: DeviceSigner,
+    access: Arc<BoardAccess>,
+    assignments: Arc<AssignmentFollower>,
     data_directory: PathBuf,
     listen_address: SocketAddr,
     listen_error: tokio::sync::watch::Receiver<Option<String>>,
     network: Arc<Network>,
     peers: Peers,
     commit_count: AtomicU64,
+    item_ids: Mutex<ItemIdGenerator>,
     history_index: Arc<HistoryIndex>,
     query_dispatcher: Arc<query::Dispatcher>,
     final_link_save: Once,
@@ -86,6 +99,10 @@ impl Node {
         config.peers.iter().try_for_each(PeerConfig::validate)?;
         let identity = Identity::load(&config.data_directory)?;
         let info = identity.info.clone();
+        let signer = DeviceSigner::new(&identity)
+            .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
+        let access = Arc::new(BoardAccess::new(info.device, identity.seed));
+        let item_ids = Mutex::new(ItemIdGenerator::new(info.device));
         let lock = DirectoryLock::acquire(&config.data_directory)?;
         let listener = Listener::bind(config.listen_address)
             .map_err(|cause| Error::Io { action: format!("listen on {}", config.listen_address), cause })?;
@@ -96,7 +113,7 @@ impl Node {
             relay_budget_bytes: config.relay_budget_bytes,
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
-            tuning: Default::default(),
+            tuning: crate::session::create_tuning(info.is_archive),
             lineage: crate::lineage::renew_lineage(&config.data_directory),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
@@ -133,16 +150,33 @@ impl Node {
             );
         }
         network.spawn_task(shutdown.clone(), link_usage::save_link_usage(network.clone()));
+        network.spawn_task(
+            shutdown.clone(),
+            access_groups::refresh_decrypted_boards(network.clone(), access.clone()),
+        );
+        network.spawn_task(shutdown.clone(), attachments::maintain_attachments(network.clone()));
+        let assignments = AssignmentFollower::load(
+            network.host.clone(),
+            access.clone(),
+            &config.data_directory,
+            shutdown.clone(),
+        );
+        network.spawn_task(shutdown.clone(), assignments.clone().follow_views());
         let published_states = network.host.writer.publisher.watch_states();
-        let query_dispatcher = query::Dispatcher::new(published_states, Handle::current(), shutdown.clone());
+        let query_dispatcher =
+            query::Dispatcher::new(published_states, access.clone(), Handle::current(), shutdown.clone());
         let node = Self(Arc::new(NodeState {
             info,
+            signer,
+            access,
+            assignments,
             peers: Peers::load(&config.data_directory),
             data_directory: config.data_directory,
             listen_address,
             listen_error,
             network,
             commit_count: AtomicU64::new(0),
+            item_ids,
             history_index,
             query_dispatcher,
             final_link_save: Once::new(),
@@ -185,7 +219,14 @@ impl Node {
     }
 
     /// The latest durable state, with every acknowledged write. It is immutable and cheap to keep.
+    ///
+    /// Restricted boards are decrypted in it, or absent without their grant. The first call after they have changed does that.
     pub fn view(&self) -> View {
+        self.0.access.present_view(self.get_stored_view())
+    }
+
+    /// Like [`Node::view`], as the engine has it.
+    fn get_stored_view(&self) -> View {
         self.writer().publisher.get_state().view
     }
 
@@ -205,13 +246,7 @@ impl Node {
         name: impl Into<String>,
         request_id: Option<String>,
     ) -> Result<BoardId> {
-        let name = name.into();
-        let write = self.writer().write_once(request_id.clone(), move |mut context| {
-            let board = context.replica.create_board_once(&name, request_id.as_deref())?;
-            context.schedule_advance();
-            Ok(board)
-        });
-        write.await
+        self.create_board_in_group(name, None, request_id).await
     }
 
     /// Joins and leaves boards. A joined board is `joining` until a meeting brings its data.
@@ -226,7 +261,10 @@ impl Node {
         leave: Vec<BoardId>,
         keep_closed: Option<bool>,
     ) -> Result<()> {
+        self.0.assignments.check_leave(&leave)?;
+        let access = self.0.access.clone();
         let write = self.writer().write(move |mut context| {
+            WriteGuard::new(&access, context.replica, None)?.check_boards(&join)?;
             context.replica.change_replica_set(&join, &leave)?;
             if let Some(keep_closed) = keep_closed {
                 context.replica.set_keep_closed(&join, keep_closed)?;
@@ -264,10 +302,15 @@ impl Node {
     ) -> Result<Dot> {
         // The last reference stays with the caller, so that the writer thread does not spend its time freeing them.
         let operations = Arc::new(operations);
-        let shared = operations.clone();
+        let (shared, access) = (operations.clone(), self.0.access.clone());
         let write = self.writer().write_once(request_id.clone(), move |context| {
+            let guard = WriteGuard::new(&access, context.replica, request_id.as_deref())?;
+            let sealed = guard.seal_operations(&shared)?;
+            let tags = guard.check_tags(context.replica, &shared, tags.clone())?;
             context.replica.check_item_tags(&shared, &tags, request_id.as_deref())?;
-            context.replica.commit_if(&shared, &preconditions, request_id.as_deref(), context.now)
+            let preconditions = guard.check_preconditions(context.replica, &preconditions)?;
+            drop(guard);
+            context.replica.commit_if(&sealed, &preconditions, request_id.as_deref(), context.now)
         });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
@@ -275,10 +318,17 @@ impl Node {
     /// Commits `creates` as an import. See [`ridgesync_core::Replica::commit_import`].
     pub(crate) async fn commit_import(&self, creates: Vec<Operation>, allow_oversized: bool) -> Result<Dot> {
         let limits = ridgesync_core::items::limits::SizeLimits::new(allow_oversized);
+        let access = self.0.access.clone();
         let write = self.writer().write_once(None, move |context| {
+            let creates = WriteGuard::new(&access, context.replica, None)?.seal_operations(&creates)?;
             context.replica.commit_import_with_limits(&creates, limits, context.now)
         });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Returns an id for a new item. No other device generates it, and it syncs in far fewer bytes than a UUID.
+    pub fn generate_item_id(&self) -> String {
+        self.0.item_ids.lock().generate_id(self.host().clock.now().wall_s, rand::random())
     }
 
     /// Returns the outcome of the write with `request_id`, or `None` if it has not taken effect so far.
@@ -323,7 +373,7 @@ impl Node {
         on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
     ) -> Result<SyncReport> {
         let options = self.apply_link_settings(address, options);
-        let report = dialer::run_meeting(self, address, options, join_step, on_progress).await?;
+        let report = self.run_sessions(address, options, join_step, on_progress).await?;
         let read_status = |published: &PublishedState| published.view.get_status(&published.reader);
         let status = match self.read_store(read_status).await {
             // A meeting that a shutdown has ended still has its report.
@@ -357,14 +407,13 @@ impl Node {
 
     /// Reports on the boards, the sessions and the disk.
     pub async fn get_status(&self) -> Result<NodeStatus> {
-        let directory = self.0.data_directory.clone();
+        let (directory, attachments) = (self.0.data_directory.clone(), self.host().attachments.clone());
         let read = self.read_store(move |published| {
-            Ok((
-                published.view.get_status(&published.reader)?,
-                disk_usage::measure_disk_usage(&directory, published)?,
-            ))
+            let usage = attachments.get_usage();
+            let disk = disk_usage::measure_disk_usage(&directory, usage.used_bytes, published)?;
+            Ok((usage, published.view.get_status(&published.reader)?, disk))
         });
-        let (mut replica, disk) = read.await?;
+        let (attachments, mut replica, disk) = read.await?;
         replica.current_as_of_s = self.hide_future_time(replica.current_as_of_s);
         let links = self.list_link_days(1).await?.pop().map(|day| day.links).unwrap_or_default();
         let counts = &self.writer().counts;
@@ -386,6 +435,7 @@ impl Node {
             links,
             uplink_quota_bytes: self.host().links.quota_bytes,
             device_names: self.writer().list_peer_names(),
+            attachments,
             disk,
             totals: Totals {
                 commit_count: self.0.commit_count.load(Ordering::Relaxed),
@@ -409,17 +459,27 @@ impl Node {
 
     /// Stores a notice from [`sign_notice`](crate::sign_notice), which meetings then spread.
     pub async fn submit_notice(&self, notice: SignedNotice) -> Result<()> {
-        if !self.host().trust.is_authentic(&notice) {
-            let fleet = &self.0.info.fleet;
-            return Err(Error::InvalidArgument(format!(
-                "signature is not from the authority of fleet {fleet}"
-            )));
-        }
-        if let ridgesync_core::Notice::WriteOff { range } = notice.notice {
-            self.read_store(move |published| Ok(published.view.check_write_off(&published.reader, range)))
+        self.submit_notices(vec![notice]).await
+    }
+
+    /// Like [`Node::submit_notice`]. If one of `notices` is refused, none is stored.
+    pub async fn submit_notices(&self, notices: Vec<SignedNotice>) -> Result<()> {
+        for notice in &notices {
+            if !self.host().trust.is_authentic(notice) {
+                let fleet = &self.0.info.fleet;
+                return Err(Error::InvalidArgument(format!(
+                    "signature is not from the authority of fleet {fleet}"
+                )));
+            }
+            if let ridgesync_core::Notice::WriteOff { range } = notice.notice {
+                self.read_store(move |published| {
+                    Ok(published.view.check_write_off(&published.reader, range))
+                })
                 .await??;
+            }
+            tokio::task::consume_budget().await;
         }
-        self.writer().ingest(vec![Delivery::Notices(vec![notice])], None).await
+        self.writer().ingest(vec![Delivery::Notices(notices)], None).await
     }
 
     /// The wall clock with its offset, in Unix seconds.

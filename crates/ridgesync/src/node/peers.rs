@@ -10,7 +10,7 @@ use tokio_util::sync::DropGuard;
 use super::peer_file::PeerFile;
 use super::{Node, dialer};
 use crate::net::is_address_lost;
-use crate::{Error, PeerConfig, PeerFailure, Result, SyncOptions};
+use crate::{PeerConfig, PeerFailure, Result, SyncOptions};
 
 /// The peers of one node.
 pub(super) struct Peers {
@@ -100,20 +100,12 @@ impl Node {
         let save = move || {
             let peers = &node.0.peers;
             let _save_guard = peers.save_lock.lock();
-            // A shutdown waits for this task before it unlocks the directory, unless the shutdown began first.
-            if node.0.network.shutdown.is_cancelled() {
-                return Err(Error::ShutDown);
-            }
             let previous = peers.saved.lock().clone();
             let changed = previous.write_change(&add, &remove)?;
             *peers.saved.lock() = changed;
             node.change_live_peers(add, &remove)
         };
-        self.host()
-            .tasks
-            .spawn_blocking_on(save, &self.0.network.runtime)
-            .await
-            .map_err(|_| Error::Panicked)?
+        self.run_with_locked_directory(save).await
     }
 
     /// The peers that each start adds, by address.
@@ -125,8 +117,9 @@ impl Node {
     /// each live peer without a session at once, and restarts discovery. Returns the number of ended sessions.
     pub fn notify_network_changed(&self) -> usize {
         let mut sessions = self.host().registry.list_sessions();
-        sessions
-            .retain(|session| !session.cancellation.is_cancelled() && is_address_lost(session.local_address));
+        sessions.retain(|session| {
+            !session.cancellation.is_cancelled() && is_address_lost(session.get_local_address())
+        });
         sessions.iter().for_each(|session| session.cancellation.cancel());
         self.0.network.changes.send_replace(());
         tracing::info!(ended_session_count = sessions.len(), "the network has changed");

@@ -114,7 +114,7 @@ impl TryFrom<serde_json::Value> for Operand {
 }
 
 /// A [`Condition`], prepared for many items.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Predicate {
     field: String,
     op: Operator,

@@ -17,6 +17,7 @@ use super::row::Row;
 use super::selection::{Query, QueryResult};
 use crate::changes::PublishedState;
 use crate::config::get_core_count;
+use crate::restricted::BoardAccess;
 use crate::{Error, Result};
 
 /// The most live queries of one node.
@@ -29,6 +30,7 @@ const MAX_INLINE_BYTE_COUNT: usize = 16 << 10;
 pub(crate) struct Dispatcher {
     /// With the number of the latest view that was taken from it.
     published_states: Mutex<(watch::Receiver<PublishedState>, u64)>,
+    access: Arc<BoardAccess>,
     subscribers: Mutex<HashMap<u64, Arc<Subscriber>>>,
     next_subscriber_id: AtomicU64,
     query_permits: Arc<Semaphore>,
@@ -64,11 +66,13 @@ pub(super) struct TooLarge;
 impl Dispatcher {
     pub(crate) fn new(
         published_states: watch::Receiver<PublishedState>,
+        access: Arc<BoardAccess>,
         runtime: Handle,
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         Arc::new(Self {
             published_states: Mutex::new((published_states, 0)),
+            access,
             subscribers: Mutex::default(),
             next_subscriber_id: AtomicU64::new(0),
             query_permits: Arc::new(Semaphore::new(MAX_LIVE_QUERY_COUNT)),
@@ -144,10 +148,13 @@ impl Dispatcher {
 
     /// A later view has a greater number.
     fn get_latest_view(&self) -> (u64, View) {
-        let (published_states, view_number) = &mut *self.published_states.lock();
-        let published = published_states.borrow_and_update();
-        *view_number += u64::from(published.has_changed());
-        (*view_number, published.view.clone())
+        let (view_number, view) = {
+            let (published_states, view_number) = &mut *self.published_states.lock();
+            let published = published_states.borrow_and_update();
+            *view_number += u64::from(published.has_changed());
+            (*view_number, published.view.clone())
+        };
+        (view_number, self.access.present_view(view))
     }
 
     async fn dispatch_views(self: Arc<Self>, mut published_states: watch::Receiver<PublishedState>) {

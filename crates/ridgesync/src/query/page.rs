@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Item, ItemKind, ItemTags, PendingTask, Slot, Value, ValueRef};
+use ridgesync_core::items::{BlobReference, Item, ItemKind, ItemTags, PendingTask, Slot, Value, ValueRef};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -165,7 +165,9 @@ pub fn summarize_fields(view: &View, board: BoardId, kind: Option<ItemKind>) -> 
         for (name, value) in list_fields(&data) {
             let (item_count, value_counts) = usages.entry((name, false)).or_default();
             *item_count += 1;
-            if !matches!(value, ValueRef::Text(text) if text.len() > MAX_SUMMARIZED_TEXT_LENGTH) {
+            if !matches!(value, ValueRef::Text(text) if text.len() > MAX_SUMMARIZED_TEXT_LENGTH)
+                && BlobReference::from_value(value).is_none()
+            {
                 *value_counts.entry(value).or_default() += 1;
             }
         }

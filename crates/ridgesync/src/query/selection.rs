@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, BinaryHeap};
 
+use rayon::prelude::*;
 use ridgesync_core::items::limits::MAX_NAME_LENGTH;
 use ridgesync_core::items::{BoardMap, BoardState, ItemKind};
 use ridgesync_core::{BoardId, Cursor, ReplicaError, View};
@@ -19,6 +20,10 @@ pub const MAX_CONDITION_COUNT: usize = 64;
 pub const MAX_OPERAND_COUNT: usize = 10_000;
 /// The longest [`Query::search`], in bytes.
 pub const MAX_SEARCH_LENGTH: usize = 4096;
+
+/// A scan is divided among threads in parts of about this many slots or more, each of which takes a few milliseconds.
+const MIN_PART_SLOT_COUNT: usize = 8_000;
+const MAX_PART_COUNT: usize = 8;
 
 /// Selects items on many boards. The default selects every item of every active board.
 #[derive(Clone, Debug, Default)]
@@ -65,8 +70,11 @@ pub fn find_rows(view: &View, query: &Query) -> Result<QueryResult> {
     Ok(Selection::new(view, query)?.build_result(view, query.limit))
 }
 
+/// Rows of consecutive boards in the query's order, and the number of all that it selects there.
+type Scan = (Vec<OrderedRow>, usize);
+
 /// A valid [`Query`] without its limit, prepared for many items.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Selection {
     boards: Option<BTreeSet<BoardId>>,
     sort: Option<String>,
@@ -113,9 +121,22 @@ impl Selection {
 
     /// Returns the first `limit` rows of `boards` in order, and the number of all.
     pub fn select_rows(&mut self, boards: &BoardMap, limit: Option<usize>) -> (Vec<Row>, usize) {
+        let (boards, limit) = (self.list_boards(boards), limit.unwrap_or(usize::MAX));
+        let slot_count: usize = boards.iter().map(|(_, state)| state.slot_count()).sum();
+        let part_count = (slot_count / MIN_PART_SLOT_COUNT).min(MAX_PART_COUNT).min(boards.len());
+        let (rows, total_count) = if part_count > 1 {
+            let parts = boards.par_chunks(boards.len().div_ceil(part_count));
+            let scans = parts.map(|part| self.clone().scan_boards(part, limit));
+            scans.reduce_with(|left, right| self.merge_scans(left, right)).unwrap_or_default()
+        } else {
+            self.scan_boards(&boards, limit)
+        };
+        (rows.into_iter().take(limit).map(|ordered| ordered.row).collect(), total_count)
+    }
+
+    fn scan_boards(&mut self, boards: &[(BoardId, &BoardState)], limit: usize) -> Scan {
         let (mut rows, mut sorted_rows, mut total_count) = (Vec::new(), BinaryHeap::new(), 0);
-        let limit = limit.unwrap_or(usize::MAX);
-        for (board, state) in self.list_boards(boards) {
+        for &(board, state) in boards {
             for slot in state.slots() {
                 if !self.selector.selects_shown(slot) {
                     continue;
@@ -129,14 +150,25 @@ impl Selection {
                         *last = row;
                     }
                 } else if total_count <= limit {
-                    rows.push(Row::new(board, slot));
+                    rows.push(self.order_row(Row::new(board, slot)));
                 }
             }
         }
-        let mut sorted_rows = sorted_rows.into_vec();
-        sorted_rows.sort_unstable();
-        rows.extend(sorted_rows.into_iter().map(|ordered| ordered.row));
+        if self.sort.is_some() {
+            rows = sorted_rows.into_vec();
+            rows.sort_unstable();
+        }
         (rows, total_count)
+    }
+
+    /// The boards of `left` precede those of `right`.
+    fn merge_scans(&self, (mut rows, left_count): Scan, (right_rows, right_count): Scan) -> Scan {
+        rows.extend(right_rows);
+        if self.sort.is_some() {
+            // The stable sort merges two ordered runs in linear time.
+            rows.sort();
+        }
+        (rows, left_count + right_count)
     }
 
     pub fn order_row(&self, row: Row) -> OrderedRow {

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use ridgesync_core::items::{ItemKind, Slot, ValueRef};
+use ridgesync_core::items::{BlobReference, ItemKind, Slot, ValueRef, is_generated_id};
 
 use super::condition::Predicate;
 use super::values::{decode_text, list_counts, list_fields};
@@ -12,7 +12,7 @@ use crate::text::Search;
 const GENERATED_ID_LENGTH: usize = 24;
 
 /// What an item must be and have.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct Selector {
     kind: Option<ItemKind>,
     predicates: Vec<Predicate>,
@@ -59,22 +59,25 @@ impl Selector {
             && (self.search.is_empty() || self.is_found(slot, missing_fields))
     }
 
-    /// Searches the id, the counts and the field values, except the outdated ones of `missing_fields`.
+    /// Searches the id, the counts and the field values, except attachments and the outdated values of `missing_fields`.
     fn is_found(&mut self, slot: &Slot, missing_fields: &[String]) -> bool {
         let data = &slot.parse_shown();
         let is_id_skipped = self.searched_generated_id.as_ref().is_some_and(|searched| {
-            data.id.len() == GENERATED_ID_LENGTH
-                && data.id.iter().all(u8::is_ascii_hexdigit)
-                && searched != slot.id()
+            let is_console_id =
+                data.id.len() == GENERATED_ID_LENGTH && data.id.iter().all(u8::is_ascii_hexdigit);
+            (is_console_id || is_generated_id(data.id)) && searched != slot.id()
         });
         let id = (!is_id_skipped).then(|| Cow::Borrowed(slot.id()));
         let fields = list_fields(data)
             .filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
-        let values = fields.map(|(_, value)| match value {
-            ValueRef::Text(text) => decode_text(text).into(),
-            ValueRef::Int(integer) => integer.to_string().into(),
-            other => serde_json::json!(other.to_value()).to_string().into(),
-        });
+        let values =
+            fields.filter(|(_, value)| BlobReference::from_value(*value).is_none()).map(|(_, value)| {
+                match value {
+                    ValueRef::Text(text) => decode_text(text).into(),
+                    ValueRef::Int(integer) => integer.to_string().into(),
+                    other => serde_json::json!(other.to_value()).to_string().into(),
+                }
+            });
         let counts = list_counts(data).map(|(_, count)| count.to_string().into());
         self.search.is_match(id.into_iter().chain(values).chain(counts))
     }

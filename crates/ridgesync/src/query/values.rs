@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use ridgesync_core::items::{Slot, SlotData, ValueRef};
+use ridgesync_core::items::{BlobReference, Slot, SlotData, ValueRef};
 
 use crate::text::{Accents, fold_text};
 
@@ -41,6 +41,8 @@ pub(super) enum ValueKey {
     /// The integer part tells apart the 64-bit integers that round to one `f64`.
     Number(f64, i128),
     Text(String),
+    /// The stored form of a [`BlobReference`].
+    Blob(Vec<u8>),
 }
 
 impl ValueKey {
@@ -51,6 +53,7 @@ impl ValueKey {
             ValueRef::Int(value) => Self::Number(value as f64, value.into()),
             ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
             ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
+            ValueRef::Text(bytes) if BlobReference::from_value(value).is_some() => Self::Blob(bytes.into()),
             ValueRef::Text(text) => Self::Text(fold_text(decode_text(text), accents)),
         })
     }
@@ -63,7 +66,7 @@ impl ValueKey {
         })
     }
 
-    /// Booleans, then numbers, then text. It is a total order, since stored numbers are finite.
+    /// Booleans, then numbers, then text, then attachments. It is a total order, since stored numbers are finite.
     pub fn compare(&self, other: &Self) -> Ordering {
         self.partial_cmp(other).unwrap_or(Ordering::Equal)
     }

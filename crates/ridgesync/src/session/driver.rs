@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, Download, PendingWork, Progress, SessionError, SignedNotice, Work};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::engine::{CallOutcome, Engine};
+use super::redial::{ConnectionSource, RedialRequest, Silence, SilenceDialer};
 use super::transport::{CONNECTION_CLOSED, Input, Output, build_transport};
 use super::work_queue::Permit;
 use super::{SessionHandle, SessionHost};
 use crate::changes::PublishedState;
-use crate::net::{Connection, close_stream};
+use crate::net::Connection;
 use crate::{Error, SessionKind, SyncOptions};
 
 /// How long a complete meeting may take to write its last frames.
@@ -30,10 +31,9 @@ const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 /// 500 a second on the whole node. The first write after a pause is still sent at once.
 const UPDATE_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
 
-/// How often a session that waits for a planner or the writer sends a keep-alive: up to `MAX_QUEUED_DURATION`, and
-/// after it. The peer takes the second interval for a stall, and then asks another device too.
-const QUEUED_POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(1_500), Duration::from_secs(8));
-const MAX_QUEUED_DURATION: Duration = Duration::from_secs(20);
+/// How often a session that waits for a planner or the writer sends a keep-alive. The peer would take a longer silence for
+/// a failed link, and ask another archive, whose queue is as long.
+const QUEUED_POLL_INTERVAL: Duration = Duration::from_millis(1_500);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
@@ -47,19 +47,29 @@ const MAX_OVERLAP_DURATION: Duration = Duration::from_millis(200);
 /// Postponed input is processed after this much silence: more than a frame takes on a 20 kB/s link.
 const MAX_BATCH_GAP: Duration = Duration::from_millis(400);
 
-pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, handle: Arc<SessionHandle>) {
-    let Connection { mut reader, mut writer, .. } = connection;
-    let (peer, address) = (&handle.peer.name, handle.address);
+pub(super) async fn run_session(
+    host: Arc<SessionHost>,
+    (mut connection, redials): (Connection, mpsc::Receiver<(Connection, RedialRequest)>),
+    handle: Arc<SessionHandle>,
+) {
+    let (peer, address) = (&handle.peer.name, connection.address);
     tracing::debug!(peer, %address, kind = ?handle.kind, "session started");
-    let (input, output, pump) = build_transport(&mut reader, &mut writer);
+    let silence = watch::Sender::new(None);
+    let source = connection.redialer.take().map_or(ConnectionSource::Listener(redials, 0), |redialer| {
+        let dialer =
+            SilenceDialer::new(redialer, silence.subscribe(), handle.counts.clone(), host.clock.clone());
+        ConnectionSource::Dialer(Box::new(dialer))
+    });
+    let (input, output, mut pump) = build_transport(connection, source);
     let end_reason = tokio::select! {
-        result = Driver::new(&host, &handle, input, output).run() => result.unwrap_or_else(|error| {
+        result = Driver::new(&host, &handle, (input, output), silence).run() => result.unwrap_or_else(|error| {
             tracing::warn!(peer, %address, error, "session failed");
             error
         }),
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
-        never = pump => match never {},
+        never = pump.run(&handle) => match never {},
     };
+    let connection = pump.into_connection();
     if end_reason == crate::net::OWN_REVOCATION_REASON {
         host.own_revocation.record_refusal();
     }
@@ -68,7 +78,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     host.record_usage(&handle, true);
     host.registry.unregister(&handle, end_reason);
     // Not tracked: neither the meeting's report nor a shutdown waits for the peer to close.
-    tokio::spawn(close_stream(reader, writer));
+    tokio::spawn(connection.close_gracefully());
 }
 
 /// Starts the steps, repairs and joins that wait for the rest of a response. A complete meeting can also end within one:
@@ -93,6 +103,8 @@ struct Driver<'a> {
     handle: &'a SessionHandle,
     input: Input,
     output: Output,
+    /// Tells the pump when to redial.
+    silence: watch::Sender<Option<Silence>>,
     published_states: watch::Receiver<PublishedState>,
     hub_versions: watch::Receiver<u64>,
     alert_versions: watch::Receiver<u32>,
@@ -104,10 +116,11 @@ struct Driver<'a> {
     is_discarding_uploads: bool,
     /// The permit for the next call, if the session has waited for one.
     permit: Option<Permit>,
-    /// Since when it has postponed work without interruption.
-    queued_since: Option<Instant>,
     /// The earliest time at which a change of the view or the hub causes a call.
     next_update_time: Instant,
+    /// When a call has last been able to send, and whether the next one leaves the input waiting for that.
+    last_poll_time: Instant,
+    skips_input: bool,
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
     /// The bytes received when their count was last seen to grow, and that time.
@@ -115,7 +128,12 @@ struct Driver<'a> {
 }
 
 impl<'a> Driver<'a> {
-    fn new(host: &'a Arc<SessionHost>, handle: &'a SessionHandle, input: Input, output: Output) -> Self {
+    fn new(
+        host: &'a Arc<SessionHost>,
+        handle: &'a SessionHandle,
+        (input, output): (Input, Output),
+        silence: watch::Sender<Option<Silence>>,
+    ) -> Self {
         let published_states = host.writer.publisher.watch_states();
         let PublishedState { generation, is_disk_full, .. } = *published_states.borrow();
         Self {
@@ -123,6 +141,7 @@ impl<'a> Driver<'a> {
             handle,
             input,
             output,
+            silence,
             published_states,
             hub_versions: host.hub_version.subscribe(),
             alert_versions: host.writer.publisher.watch_alert_version(),
@@ -130,8 +149,9 @@ impl<'a> Driver<'a> {
             is_relay_suspended: is_disk_full && handle.options.relay,
             is_discarding_uploads: false,
             permit: None,
-            queued_since: None,
             next_update_time: Instant::now(),
+            last_poll_time: Instant::now(),
+            skips_input: false,
             byte_count: 0,
             last_received: (0, Instant::now()),
         }
@@ -154,7 +174,9 @@ impl<'a> Driver<'a> {
             self.host.record_usage(self.handle, false);
             let is_drained = outcome.result.map_err(|error| self.report_error(&error))?;
             let postponed_work = outcome.postponed_work;
-            self.queued_since = postponed_work.map(|_| self.queued_since.unwrap_or_else(Instant::now));
+            let silence =
+                outcome.unanswered_probe.map(|probe| Silence { probe, read_count: self.last_received.0 });
+            self.silence.send_if_modified(|previous| std::mem::replace(previous, silence) != silence);
 
             if completion.update(
                 outcome.progress.is_complete,
@@ -166,7 +188,13 @@ impl<'a> Driver<'a> {
                     return Ok("the meeting is complete".into());
                 }
             }
-            if has_delivered {
+            // A call whose input has deliveries sends nothing, and more input can arrive during each flush.
+            let has_skipped_input = self.skips_input;
+            if has_skipped_input || !has_delivered {
+                self.last_poll_time = Instant::now();
+            }
+            self.skips_input = !has_skipped_input && self.last_poll_time.elapsed() >= MAX_OVERLAP_DURATION;
+            if has_delivered || has_skipped_input {
                 continue;
             }
             if let Some(end_reason) = self.input.end_reason.take() {
@@ -180,6 +208,7 @@ impl<'a> Driver<'a> {
             }
             let silence_deadline = self.check_silence(outcome.progress)?;
             let next_update_time = self.next_update_time;
+            let is_archive = self.published_states.borrow().view.is_archive();
             let wait_for_update = async {
                 tokio::select! {
                     _ = self.hub_versions.changed(), if is_drained => {}
@@ -188,7 +217,12 @@ impl<'a> Driver<'a> {
                 if next_update_time > Instant::now() {
                     sleep_until(next_update_time).await;
                 }
-                let session_count = self.host.registry.count_sessions() as u32;
+                // The other sessions of an archive can wait for what another archive stores.
+                let session_count = if self.handle.peer.is_archive && is_archive {
+                    1
+                } else {
+                    self.host.registry.count_sessions() as u32
+                };
                 self.next_update_time =
                     Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
@@ -203,7 +237,7 @@ impl<'a> Driver<'a> {
                     return permit.await;
                 }
                 let send_keep_alive = || shared_engine.lock().send_keep_alive();
-                wait_with_keep_alives(send_keep_alive, self.queued_since.unwrap_or(idle_start), permit).await
+                wait_with_keep_alives(send_keep_alive, permit).await
             };
             tokio::select! {
                 () = self.input.wait_for_batch(MAX_BATCH_GAP, |bytes| shared_engine.lock().postpone_input(bytes)) => {}
@@ -276,8 +310,7 @@ impl<'a> Driver<'a> {
                 self.handle.set_progress(outcome.progress, byte_count);
                 (engine, outcome) = next?;
             } else {
-                wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), ingest(&mut outcome))
-                    .await?;
+                wait_with_keep_alives(|| engine.send_keep_alive(), ingest(&mut outcome)).await?;
             }
         }
         drop(upload_permit);
@@ -294,7 +327,7 @@ impl<'a> Driver<'a> {
         mut engine: Engine,
         outcome: &mut CallOutcome,
     ) -> Result<(Engine, Permit), String> {
-        let (host, start, start_count) = (self.host, Instant::now(), self.byte_count);
+        let (host, start_count) = (self.host, self.byte_count);
         let arrival = PendingWork { work: Work::CatchUp, start_ms: host.clock.now().monotonic_ms as i64 };
         loop {
             let work = engine.get_requested_work().unwrap_or(arrival);
@@ -304,7 +337,7 @@ impl<'a> Driver<'a> {
                 && self.byte_count - start_count < MAX_QUEUED_UPLOAD_LENGTH;
             tokio::select! {
                 biased;
-                permit = wait_with_keep_alives(|| engine.send_keep_alive(), start, permit) => return Ok((engine, permit)),
+                permit = wait_with_keep_alives(|| engine.send_keep_alive(), permit) => return Ok((engine, permit)),
                 () = self.input.wait_for_bytes(), if takes_input => {}
             }
             let mut deliveries = std::mem::take(&mut outcome.deliveries);
@@ -322,9 +355,7 @@ impl<'a> Driver<'a> {
         let next_permit = self.host.work_queue.acquire_permit(None, self.handle.id);
         let permit = match self.permit.take() {
             Some(permit) => permit,
-            None if may_transmit => {
-                wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), next_permit).await
-            }
+            None if may_transmit => wait_with_keep_alives(|| engine.send_keep_alive(), next_permit).await,
             None => next_permit.await,
         };
         self.hub_versions.mark_unchanged();
@@ -337,17 +368,19 @@ impl<'a> Driver<'a> {
         if published.generation != self.generation {
             return Err("this device's store was damaged and has been rebuilt".into());
         }
-        let bytes = self.input.take_bytes();
+        let bytes = if may_transmit && self.skips_input { Vec::new() } else { self.input.take_bytes() };
         if !bytes.is_empty() {
             self.byte_count = self.handle.get_byte_count();
         }
-        let received_count = self.handle.counts.get_received();
+        let received_count = self.handle.counts.get_read_count();
         let has_received = received_count > self.last_received.0 || !bytes.is_empty();
         if has_received {
             self.last_received = (received_count, Instant::now());
         }
+        let silence_ms = self.handle.counts.measure_silence().as_millis() as u64;
+        let arrival_ms = self.host.clock.now().monotonic_ms.saturating_sub(silence_ms);
         let task = self.host.compute_pool.run(move || {
-            let input = has_received.then_some(&bytes[..]);
+            let input = has_received.then_some((&bytes[..], arrival_ms));
             let outcome = engine.call_session(input, &published, (may_transmit, permit.allowed_work));
             drop(permit);
             (engine, outcome)
@@ -369,7 +402,7 @@ impl<'a> Driver<'a> {
         // The first failure on a full disk makes the writer free some space.
         for _ in 0..2 {
             let ingest = self.host.writer.ingest(alerts.clone(), Some(self.generation));
-            match wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), ingest).await {
+            match wait_with_keep_alives(|| engine.send_keep_alive(), ingest).await {
                 Err(Error::Store(StoreError::Full)) => {}
                 result => return result.map_err(|error| error.to_string()),
             }
@@ -398,7 +431,7 @@ impl<'a> Driver<'a> {
             _ => self.host.silence_timeout,
         };
         let (received_count, received_at) = self.last_received;
-        if received_at.elapsed() >= silence_timeout && self.handle.counts.get_received() == received_count {
+        if received_at.elapsed() >= silence_timeout && self.handle.counts.get_read_count() == received_count {
             return Err(format!("nothing arrived for {silence_timeout:?}"));
         }
         Ok(received_at + silence_timeout)
@@ -412,16 +445,11 @@ impl<'a> Driver<'a> {
     }
 }
 
-/// Awaits `future` for a session that has been waiting since `start`.
-async fn wait_with_keep_alives<T>(
-    mut send_keep_alive: impl FnMut(),
-    start: Instant,
-    future: impl Future<Output = T>,
-) -> T {
+/// Awaits `future`, and keeps the peer from taking the wait for a failed link.
+async fn wait_with_keep_alives<T>(mut send_keep_alive: impl FnMut(), future: impl Future<Output = T>) -> T {
     let mut future = pin!(future);
     loop {
-        let (short, long) = QUEUED_POLL_INTERVALS;
-        match timeout(if start.elapsed() < MAX_QUEUED_DURATION { short } else { long }, &mut future).await {
+        match timeout(QUEUED_POLL_INTERVAL, &mut future).await {
             Ok(output) => return output,
             Err(_) => send_keep_alive(),
         }

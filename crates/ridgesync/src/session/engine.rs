@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use ridgesync_core::{
     Context, Delivery, DeviceId, DeviceNames, PendingWork, Progress, Session, SessionConfig, SessionError,
-    Work,
+    UnansweredProbe, Work,
 };
 
 use super::transport::Output;
@@ -26,8 +26,8 @@ pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
     output: Output,
-    /// Created by the first call.
-    session: Option<Session>,
+    /// Created by the first call. The driver's future has many copies of the engine, and each call moves it.
+    session: Option<Box<Session>>,
     /// The start of the last call, postponed by the time for which the session has been idle since.
     work_start: Instant,
 }
@@ -44,6 +44,7 @@ pub(super) struct CallOutcome {
     /// What the session waits to be allowed.
     pub postponed_work: Option<PendingWork>,
     pub progress: Progress,
+    pub unanswered_probe: Option<UnansweredProbe>,
     /// The monotonic time of the next call, unless something else causes one earlier.
     pub deadline_ms: u64,
 }
@@ -60,6 +61,7 @@ impl Engine {
             is_live: live,
             has_common_codec: handle.has_common_codec,
             round_trip_ms: handle.round_trip.as_millis() as u64,
+            dial_ms: handle.dial_duration.as_millis() as u64,
             ..SessionConfig::new(
                 handle.peer.device,
                 handle.peer.is_archive,
@@ -86,7 +88,7 @@ impl Engine {
 
     /// See [`Session::serve_only`].
     pub(super) fn serve_only(&mut self) {
-        self.session.iter_mut().for_each(Session::serve_only);
+        self.session.iter_mut().for_each(|session| session.serve_only());
     }
 
     /// See [`Session::postpone_input`].
@@ -96,10 +98,10 @@ impl Engine {
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
     /// the queue is full and nothing is left to encode ahead. Otherwise it only acknowledges the input, which is empty if only a part of a TLS record
-    /// has arrived.
+    /// has arrived. It comes with the monotonic time of its last byte.
     pub(super) fn call_session(
         &mut self,
-        input: Option<&[u8]>,
+        input: Option<(&[u8], u64)>,
         published: &PublishedState,
         (may_transmit, allowed_work): (bool, Option<Work>),
     ) -> CallOutcome {
@@ -110,7 +112,12 @@ impl Engine {
         let is_over_quota = session.progress().is_uplink && self.host.links.is_over_quota(context.now.wall_s);
         session.set_relay(self.config.relay && !is_over_quota);
         session.set_allowed_work(allowed_work);
-        let mut result = input.map_or(Ok(false), |bytes| session.receive(bytes, &context).map(|()| false));
+        let mut result = input.map_or(Ok(false), |(bytes, arrival_ms)| {
+            session.receive(bytes, &context)?;
+            session.backdate_input(arrival_ms);
+            Ok(false)
+        });
+        self.output.record_ack(session.get_acked_offset());
         let mut deliveries = session.take_deliveries();
         let mut output_length = 0;
         while may_transmit
@@ -168,6 +175,7 @@ impl Engine {
             has_urgent_frames: session.has_urgent_frames(),
             postponed_work: session.get_postponed_work(),
             progress: session.progress(),
+            unanswered_probe: session.get_unanswered_probe(),
             deadline_ms,
         }
     }
@@ -182,14 +190,15 @@ impl Engine {
         }
     }
 
-    fn take_session(&mut self, context: &Context<'_>) -> Session {
+    fn take_session(&mut self, context: &Context<'_>) -> Box<Session> {
         let create_session = || {
             Session::new(self.config, &self.host.hub, context)
                 .with_codec(self.host.codec.clone())
                 .with_device_name(&self.host.device_name)
                 .with_device_names(self.host.clone())
+                .with_attachments(self.host.attachments.clone())
         };
-        self.session.take().unwrap_or_else(create_session)
+        self.session.take().unwrap_or_else(|| Box::new(create_session()))
     }
 }
 

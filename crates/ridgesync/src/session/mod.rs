@@ -5,6 +5,7 @@ mod driver;
 mod engine;
 mod own_revocation;
 mod parallel_codec;
+mod redial;
 mod registry;
 mod transport;
 mod work_queue;
@@ -13,15 +14,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ridgesync_core::{Hub, ProtocolPath};
-use tokio::sync::watch;
+use ridgesync_core::{Hub, ProtocolPath, Tuning};
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::compute_pool::ComputePool;
 use self::parallel_codec::ParallelCodec;
+pub(crate) use self::redial::RedialRequest;
 pub(crate) use self::registry::{SessionHandle, SessionRegistry};
 use self::work_queue::WorkQueue;
+use crate::attachments::Attachments;
 use crate::clock::Clock;
 use crate::config::get_core_count;
 use crate::identity::FleetTrust;
@@ -33,12 +36,20 @@ use crate::{DeviceInfo, NodeConfig, SessionKind, SyncOptions};
 /// Each thread keeps an allocator arena, and a tablet has few busy sessions.
 const MAX_TABLET_PLANNER_COUNT: usize = 3;
 
-/// Planning a 48-hour catch-up takes about 100 MB, so this bounds an archive's memory on any machine.
-const MAX_SERVER_PLANNER_COUNT: usize = 8;
+/// A planner holds all entries of a catch-up, 100 MB for a long one, before it can shorten that. So this bounds an
+/// archive's memory on any machine (journal/decisions/catch-up-cpu.md).
+const MAX_ARCHIVE_PLANNER_COUNT: usize = 16;
+
+/// A catch-up gets shorter, and costs more bytes, if the others hold most of `Tuning::max_planned_bytes`. So that is at least
+/// this much for each planner.
+const PLANNED_BYTES_PER_PLANNER: usize = 64 << 20;
 
 /// The writer applies all uploads that it has before it answers any. This many take it under a second, so the planners
 /// work on the first ones while it applies the others.
 const MAX_UPLOAD_COUNT: usize = 96;
+
+/// A session takes each redial at once, and a dialer has one attempt at a time.
+const MAX_QUEUED_REDIAL_COUNT: usize = 4;
 
 /// What the sessions of one node share.
 pub(crate) struct SessionHost {
@@ -47,6 +58,7 @@ pub(crate) struct SessionHost {
     pub trust: FleetTrust,
     pub registry: SessionRegistry,
     pub links: LinkLog,
+    pub attachments: Arc<Attachments>,
     pub own_revocation: own_revocation::OwnRevocation,
     /// See [`NodeConfig::is_courier`].
     is_courier: bool,
@@ -71,12 +83,12 @@ impl SessionHost {
         config: &NodeConfig,
         info: &DeviceInfo,
     ) -> std::io::Result<Self> {
-        let planner_count = get_core_count().min(if info.is_archive {
-            MAX_SERVER_PLANNER_COUNT
-        } else {
-            MAX_TABLET_PLANNER_COUNT
-        });
+        let planner_count = count_planners(info.is_archive);
+        let hub_version = watch::Sender::new(0);
+        let wakeups = hub_version.clone();
+        let wake_sessions = move || wakeups.send_modify(|_| ());
         Ok(Self {
+            attachments: Arc::new(Attachments::load(config, info.is_archive, clock.clone(), wake_sessions)),
             writer,
             clock,
             trust,
@@ -90,7 +102,7 @@ impl SessionHost {
             silence_timeout: config.silence_timeout,
             codec: Arc::new(ParallelCodec::new(planner_count)),
             hub: Hub::default(),
-            hub_version: watch::Sender::new(0),
+            hub_version,
             compute_pool: ComputePool::start(planner_count + 1)?,
             work_queue: WorkQueue::new(planner_count),
             upload_queue: WorkQueue::new(MAX_UPLOAD_COUNT),
@@ -108,8 +120,9 @@ impl SessionHost {
         cancellation: CancellationToken,
     ) -> Arc<SessionHandle> {
         self.writer.record_peer_name(connection.peer.device, &connection.peer.name);
-        let handle = self.registry.register(&connection, kind, options, start, cancellation);
-        self.tasks.spawn(driver::run_session(self.clone(), connection, handle.clone()));
+        let (redial_sender, redials) = mpsc::channel(MAX_QUEUED_REDIAL_COUNT);
+        let handle = self.registry.register((&connection, redial_sender), kind, options, start, cancellation);
+        self.tasks.spawn(driver::run_session(self.clone(), (connection, redials), handle.clone()));
         handle
     }
 
@@ -133,4 +146,17 @@ impl SessionHost {
             std::mem::replace(published, version) != version
         });
     }
+}
+
+/// The thresholds of a device on this machine.
+pub(crate) fn create_tuning(is_archive: bool) -> Tuning {
+    let mut tuning = Tuning::default();
+    let planner_bytes = PLANNED_BYTES_PER_PLANNER.saturating_mul(count_planners(is_archive));
+    tuning.max_planned_bytes = tuning.max_planned_bytes.max(planner_bytes);
+    tuning
+}
+
+/// The number of sessions that may plan or encode at once.
+fn count_planners(is_archive: bool) -> usize {
+    get_core_count().min(if is_archive { MAX_ARCHIVE_PLANNER_COUNT } else { MAX_TABLET_PLANNER_COUNT })
 }

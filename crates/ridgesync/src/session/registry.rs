@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use ridgesync_core::{Progress, Session};
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 
+use super::redial::RedialRequest;
 use crate::links::LinkUsage;
-use crate::net::{ByteCounts, Connection};
+use crate::net::{ByteCounts, Connection, SessionToken};
 use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Totals, WaitingCounts};
 
 /// A further session of one peer ends its oldest, which is most likely on a link that has gone silent.
@@ -27,10 +28,15 @@ pub(crate) struct SessionHandle {
     pub peer: DeviceInfo,
     pub kind: SessionKind,
     pub cancellation: CancellationToken,
-    pub local_address: SocketAddr,
     pub(super) options: SyncOptions,
-    pub(super) address: SocketAddr,
+    /// This device's address and the peer's, on the present connection.
+    addresses: Mutex<(SocketAddr, SocketAddr)>,
+    pub(super) token: SessionToken,
+    /// Takes the connections with which the dialer continues an accepted session.
+    redials: mpsc::Sender<(Connection, RedialRequest)>,
+    redial_count: AtomicU64,
     pub(super) round_trip: Duration,
+    pub(super) dial_duration: Duration,
     pub(super) has_common_codec: bool,
     start: Instant,
     pub(super) counts: Arc<ByteCounts>,
@@ -54,6 +60,21 @@ impl SessionHandle {
         self.state.subscribe()
     }
 
+    pub(crate) fn get_local_address(&self) -> SocketAddr {
+        self.addresses.lock().0
+    }
+
+    pub(super) fn get_peer_address(&self) -> SocketAddr {
+        self.addresses.lock().1
+    }
+
+    /// Records that the session has moved to `connection`.
+    pub(super) fn record_redial(&self, connection: &Connection) {
+        tracing::debug!(peer = self.peer.name, address = %connection.address, "the session has a new connection");
+        *self.addresses.lock() = (connection.local_address, connection.address);
+        self.redial_count.fetch_add(1, Ordering::Relaxed);
+    }
+
     pub(crate) async fn wait_for_end(&self) {
         let _ = self.watch_state().wait_for(|state| state.end_reason.is_some()).await;
     }
@@ -65,7 +86,7 @@ impl SessionHandle {
             peer: self.peer.device,
             peer_name: self.peer.name.clone(),
             is_peer_archive: self.peer.is_archive,
-            address: self.address,
+            address: self.get_peer_address(),
             kind: self.kind,
             relay: self.options.relay,
             is_uplink: progress.is_uplink,
@@ -137,6 +158,7 @@ impl SessionHandle {
     fn add_to(&self, totals: &mut Totals) {
         let progress = &self.state.borrow().progress;
         totals.session_count += 1;
+        totals.redial_count += self.redial_count.load(Ordering::Relaxed);
         totals.bytes_sent += self.counts.get_sent();
         totals.bytes_received += self.counts.get_received();
         totals.entries_sent += progress.entries_sent;
@@ -186,9 +208,19 @@ impl SessionRegistry {
         totals
     }
 
+    /// Hands a redial to the session that `request` names. Without one, the connection is closed.
+    pub(crate) fn continue_session(&self, connection: Connection, request: RedialRequest) {
+        let sessions = self.sessions.lock();
+        let mut of_peer =
+            sessions.open.iter().filter(|session| session.peer.device == connection.peer.device);
+        if let Some(session) = of_peer.find(|session| session.token == request.token) {
+            let _ = session.redials.try_send((connection, request));
+        }
+    }
+
     pub(super) fn register(
         &self,
-        connection: &Connection,
+        (connection, redials): (&Connection, mpsc::Sender<(Connection, RedialRequest)>),
         kind: SessionKind,
         options: SyncOptions,
         start: Instant,
@@ -199,10 +231,13 @@ impl SessionRegistry {
             peer: connection.peer.clone(),
             kind,
             cancellation,
-            local_address: connection.local_address,
             options,
-            address: connection.address,
+            addresses: Mutex::new((connection.local_address, connection.address)),
+            token: connection.token,
+            redials,
+            redial_count: AtomicU64::new(0),
             round_trip: connection.round_trip,
+            dial_duration: connection.dial_duration,
             has_common_codec: connection.has_common_codec,
             start,
             counts: connection.counts.clone(),

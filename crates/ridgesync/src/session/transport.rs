@@ -4,14 +4,20 @@
 //! and input that arrived before a write failed is still delivered.
 
 use std::convert::Infallible;
-use std::io::ErrorKind;
+use std::future::pending;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use ridgesync_core::ReplayBuffer;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
 use tokio::time::timeout;
 
-use crate::net::{Stream, describe_error};
+use super::SessionHandle;
+use super::redial::{ConnectionSource, RedialRequest};
+use crate::net::{Connection, Stream, describe_error};
 
 /// The end reason after end-of-file, which is how a peer ends a session.
 pub(super) const CONNECTION_CLOSED: &str = "the connection was closed";
@@ -21,6 +27,12 @@ const READ_LENGTH: usize = 16 << 10;
 
 /// Input waits in at most this many reads, about 1 MiB. Beyond that, TCP slows the sender down.
 const MAX_QUEUED_READ_COUNT: usize = 64;
+
+/// Bytes that are sent again have TLS records of about a frame's length, since a record is readable only when it is whole.
+const REPLAY_WRITE_LENGTH: usize = 4 << 10;
+
+/// A dialer keeps this many earlier connections open until a redial is answered.
+const MAX_SUPERSEDED_COUNT: usize = 4;
 
 /// The session's end of the input queue.
 pub(super) struct Input {
@@ -82,12 +94,18 @@ pub(super) struct Output {
     frames: mpsc::UnboundedSender<Vec<u8>>,
     /// The bytes that the kernel has not accepted. The session keeps them below a limit.
     backlog: watch::Sender<usize>,
+    replay_buffer: Arc<Mutex<ReplayBuffer>>,
 }
 
 impl Output {
     pub(super) fn send_frame(&self, frame: Vec<u8>) {
         self.backlog.send_modify(|length| *length += frame.len());
         let _ = self.frames.send(frame);
+    }
+
+    /// Frees the bytes before `acked_offset`, which no redial needs.
+    pub(super) fn record_ack(&self, acked_offset: u64) {
+        self.replay_buffer.lock().discard_before(acked_offset);
     }
 
     pub(super) fn get_backlog(&self) -> usize {
@@ -100,47 +118,175 @@ impl Output {
     }
 }
 
-/// Returns the two queues, and the future that serves them until it is dropped.
-pub(super) fn build_transport<'a>(
-    reader: &'a mut ReadHalf<Stream>,
-    writer: &'a mut WriteHalf<Stream>,
-) -> (Input, Output, impl Future<Output = Infallible> + 'a) {
+/// Serves the queues of one session, on one connection at a time.
+pub(super) struct Pump {
+    connection: Connection,
+    /// The connections that a redial has replaced, until the peer has left them too. Closing one earlier could end its session.
+    superseded: Vec<Connection>,
+    source: ConnectionSource,
+    reader: PumpReader,
+    writer: PumpWriter,
+}
+
+struct PumpReader {
+    reads: mpsc::Sender<Result<Vec<u8>, String>>,
+    /// The bytes that it has passed to `reads`.
+    received_offset: u64,
+    has_ended: bool,
+}
+
+struct PumpWriter {
+    frames: mpsc::UnboundedReceiver<Vec<u8>>,
+    output: Output,
+    /// The part of the backlog that has left `frames`.
+    pending_length: usize,
+}
+
+/// What a new connection carries before the stream continues.
+#[derive(Clone, Copy)]
+enum Greeting {
+    Request(RedialRequest),
+    /// With the dialer's received offset.
+    Reply(u64),
+}
+
+/// Returns the two queues, and the pump that serves them.
+pub(super) fn build_transport(connection: Connection, source: ConnectionSource) -> (Input, Output, Pump) {
     let (read_sender, reads) = mpsc::channel(MAX_QUEUED_READ_COUNT);
-    let (frames, mut frame_receiver) = mpsc::unbounded_channel::<Vec<u8>>();
-    let backlog = watch::Sender::new(0);
-    let output = Output { frames, backlog: backlog.clone() };
-    let pump = async move {
-        let read_all = async {
-            let mut buffer = Vec::with_capacity(READ_LENGTH);
-            loop {
-                let read = read_once(reader, &mut buffer).await;
-                let is_last = read.is_err();
-                if read_sender.send(read).await.is_err() || is_last {
-                    break;
-                }
-            }
-        };
-        let write_all = async {
-            while let Some(frame) = frame_receiver.recv().await {
-                if writer.write_all(&frame).await.is_err() || writer.flush().await.is_err() {
-                    break;
-                }
-                backlog.send_modify(|length| *length -= frame.len());
-            }
-        };
-        tokio::join!(read_all, write_all);
-        std::future::pending().await
+    let (frames, frame_receiver) = mpsc::unbounded_channel();
+    let output = Output { frames, backlog: watch::Sender::new(0), replay_buffer: Arc::default() };
+    let pump = Pump {
+        connection,
+        superseded: Vec::new(),
+        source,
+        reader: PumpReader { reads: read_sender, received_offset: 0, has_ended: false },
+        writer: PumpWriter { frames: frame_receiver, output: output.clone(), pending_length: 0 },
     };
     (Input { reads, bytes: Vec::new(), end_reason: None }, output, pump)
 }
 
-async fn read_once(reader: &mut ReadHalf<Stream>, buffer: &mut Vec<u8>) -> Result<Vec<u8>, String> {
-    buffer.clear();
-    match reader.read_buf(buffer).await {
-        Ok(1..) => Ok(buffer.clone()),
-        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(describe_error(&error)),
-        _ => Err(CONNECTION_CLOSED.into()),
+impl Pump {
+    /// Runs until it is dropped.
+    pub(super) async fn run(&mut self, handle: &SessionHandle) -> Infallible {
+        let mut greeting = None;
+        for number in 1.. {
+            let Self { connection, superseded, source, reader, writer } = self;
+            let monitor = connection.create_monitor();
+            let exchange = async {
+                let mut replayed = Vec::new();
+                if let Some(greeting) = greeting {
+                    match greet_peer(connection, greeting, reader.received_offset, &writer.output).await {
+                        Ok(bytes) => replayed = bytes,
+                        Err(error) => {
+                            reader.end_input(describe_read_error(&error)).await;
+                            return pending().await;
+                        }
+                    }
+                    connection.share_counts(handle.counts.clone());
+                    handle.record_redial(connection);
+                    superseded.drain(..).for_each(Connection::abort);
+                }
+                let (read_half, write_half) = tokio::io::split(&mut connection.stream);
+                let _ = tokio::join!(reader.read_all(read_half), writer.write_all(write_half, replayed));
+                pending::<Infallible>().await
+            };
+            let (next, peer_offset) = tokio::select! {
+                never = exchange => match never {},
+                next = source.wait_for_connection(&monitor) => next,
+            };
+            // Another device at the peer's address has no session to continue.
+            if self.reader.has_ended || next.peer.device != handle.peer.device {
+                self.reader.end_input(CONNECTION_CLOSED.into()).await;
+                break;
+            }
+            let request =
+                RedialRequest { token: handle.token, number, received_offset: self.reader.received_offset };
+            greeting = Some(peer_offset.map_or(Greeting::Request(request), Greeting::Reply));
+            self.superseded.push(std::mem::replace(&mut self.connection, next));
+            if self.superseded.len() > MAX_SUPERSEDED_COUNT {
+                self.superseded.remove(0).abort();
+            }
+        }
+        pending().await
     }
+
+    pub(super) fn into_connection(self) -> Connection {
+        self.connection
+    }
+}
+
+impl PumpReader {
+    /// Cancel-safe.
+    async fn read_all(&mut self, mut reader: ReadHalf<&mut Stream>) {
+        let mut buffer = Vec::with_capacity(READ_LENGTH);
+        while !self.has_ended
+            && let Ok(permit) = self.reads.reserve().await
+        {
+            buffer.clear();
+            let read = match reader.read_buf(&mut buffer).await {
+                Ok(1..) => Ok(buffer.clone()),
+                Ok(0) => Err(CONNECTION_CLOSED.into()),
+                Err(error) => Err(describe_read_error(&error)),
+            };
+            (self.received_offset, self.has_ended) =
+                (self.received_offset + buffer.len() as u64, read.is_err());
+            permit.send(read);
+        }
+    }
+
+    async fn end_input(&mut self, end_reason: String) {
+        if !self.has_ended && self.reads.send(Err(end_reason)).await.is_ok() {
+            self.has_ended = true;
+        }
+    }
+}
+
+impl PumpWriter {
+    /// Writes the `replayed` bytes, and then all frames. After a cancellation, the replay buffer has what was not written.
+    async fn write_all(&mut self, mut writer: WriteHalf<&mut Stream>, replayed: Vec<u8>) -> io::Result<()> {
+        for bytes in replayed.chunks(REPLAY_WRITE_LENGTH) {
+            writer.write_all(bytes).await?;
+            writer.flush().await?;
+        }
+        drop(replayed);
+        loop {
+            self.output.backlog.send_modify(|length| *length -= std::mem::take(&mut self.pending_length));
+            let frame = self.frames.recv().await.expect("the pump has a sender");
+            self.pending_length = frame.len();
+            self.output.replay_buffer.lock().append_bytes(&frame);
+            writer.write_all(&frame).await?;
+            writer.flush().await?;
+        }
+    }
+}
+
+/// Exchanges the received offsets on a new `connection`. Returns the bytes that the peer lacks.
+async fn greet_peer(
+    connection: &mut Connection,
+    greeting: Greeting,
+    received_offset: u64,
+    output: &Output,
+) -> io::Result<Vec<u8>> {
+    let peer_offset = match greeting {
+        Greeting::Request(request) => {
+            request.write_to(connection).await?;
+            connection.stream.read_u64().await?
+        }
+        Greeting::Reply(peer_offset) => {
+            connection.stream.write_all(&received_offset.to_be_bytes()).await?;
+            connection.stream.flush().await?;
+            peer_offset
+        }
+    };
+    output.replay_buffer.lock().copy_from(peer_offset).ok_or_else(|| {
+        io::Error::other(format!(
+            "protocol violation: a redial asks for offset {peer_offset}, which is acknowledged or unsent"
+        ))
+    })
+}
+
+fn describe_read_error(error: &io::Error) -> String {
+    if error.kind() == ErrorKind::UnexpectedEof { CONNECTION_CLOSED.into() } else { describe_error(error) }
 }
 
 #[cfg(test)]

@@ -1,5 +1,6 @@
 //! The files of a data directory, and the recovery from their faults. docs/internals/storage.md describes them.
 
+mod backup;
 mod board_mirror;
 mod disk_space;
 mod failures;
@@ -16,6 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Replica, ReplicaConfig};
 
+pub use self::backup::{BackupReport, create_backup};
 use self::board_mirror::{BoardMirror, read_mirrored_entries};
 use self::failures::Failures;
 use self::loss_marker::LossMarker;
@@ -72,6 +74,9 @@ impl Storage {
     /// Recovers from any damage that prevents the start, and publishes the first view.
     pub(crate) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
         let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
+        if config.is_archive {
+            replica.store().use_archive_caches();
+        }
         let counts =
             StorageCounts { damage_count: u64::from(was_damaged).into(), ..StorageCounts::default() };
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
@@ -148,8 +153,13 @@ impl Storage {
         if let Delivery::Archived(cut) = &delivery {
             self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
         }
-        let now = self.clock.now();
-        self.replica().ingest(delivery, now)
+        let (now, device) = (self.clock.now(), self.config.device);
+        match delivery {
+            Delivery::Notices(notices) => {
+                crate::restricted::ingest_notices(self.replica(), notices, device, now)
+            }
+            delivery => self.replica().ingest(delivery, now),
+        }
     }
 
     /// Makes the staged changes durable, and publishes them. Publishing wakes every session, so a flush that changed nothing publishes nothing.

@@ -1,5 +1,6 @@
 //! The work on the files that no commit waits for.
 
+use ridgesync_core::items::SlotEviction;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, Replica};
 
@@ -11,6 +12,12 @@ use crate::{DiskStore, Result};
 
 /// Maintenance moves recent entries to their blocks if the next start would replay more than this.
 const IDLE_REPLAY_LENGTH: u64 = 256 << 10;
+
+/// The memory up to which unused slots stay decompressed on a tablet: about 70,000 slots.
+const TABLET_SLOT_CACHE_BYTES: u64 = 12 << 20;
+
+/// The same on an archive: about 3 million slots.
+const ARCHIVE_SLOT_CACHE_BYTES: u64 = 512 << 20;
 
 impl Storage {
     /// Continues what the last run has left unfinished.
@@ -78,6 +85,25 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn merge_recent_entries(&mut self) -> Result<bool, StoreError> {
         self.store().merge_recent_entries()
+    }
+
+    /// The pass for [`Storage::evict_slots`] that follows a maintenance.
+    pub(crate) fn create_slot_eviction(&self) -> SlotEviction {
+        SlotEviction::new(if self.config.is_archive {
+            ARCHIVE_SLOT_CACHE_BYTES
+        } else {
+            TABLET_SLOT_CACHE_BYTES
+        })
+    }
+
+    /// Runs one step of `eviction`, and replaces the views that have the evicted slots. Nothing may be staged.
+    pub(crate) fn evict_slots(&mut self, eviction: &mut SlotEviction) -> Result<(), StoreError> {
+        if self.replica().evict_slots(eviction) {
+            self.flush_and_publish()?;
+            let (replica, board_mirror) = self.borrow_board_mirror();
+            board_mirror.append_update(replica);
+        }
+        Ok(())
     }
 
     /// Looks for space on a full disk, and otherwise runs a deferred checkpoint. Nothing may be staged.

@@ -9,6 +9,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use ridgesync_core::BoardId;
+use ridgesync_core::items::SlotEviction;
 use ridgesync_core::store::StoreError;
 
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
@@ -42,6 +43,7 @@ pub(super) struct EventLoop {
     /// The monotonic time at which `needs_advance` is set again.
     advance_deadline_ms: Option<u64>,
     needs_merge: bool,
+    slot_eviction: Option<SlotEviction>,
     is_stopping: bool,
     next_maintenance: Instant,
 }
@@ -60,6 +62,7 @@ impl EventLoop {
             needs_advance: true,
             advance_deadline_ms: None,
             needs_merge: false,
+            slot_eviction: None,
             is_stopping: false,
             next_maintenance: Instant::now() + FIRST_MAINTENANCE_DELAY,
         }
@@ -105,6 +108,7 @@ impl EventLoop {
     fn receive_requests(&mut self, requests: &Receiver<Request>) {
         let is_busy = self.needs_advance
             || self.needs_merge
+            || self.slot_eviction.is_some()
             || self.storage.has_urgent_work()
             || !self.local_writes.is_empty()
             || !self.waiting_jobs.is_empty()
@@ -232,6 +236,9 @@ impl EventLoop {
             self.run_maintenance()?;
         } else if self.needs_merge {
             self.needs_merge = self.storage.merge_recent_entries()?;
+        } else if let Some(mut eviction) = self.slot_eviction.take() {
+            self.storage.evict_slots(&mut eviction)?;
+            self.slot_eviction = Some(eviction).filter(|eviction| !eviction.has_ended());
         } else {
             self.storage.run_idle_unit()?;
         }
@@ -261,6 +268,7 @@ impl EventLoop {
         self.staged_replies.extend(requests.into_iter().filter_map(|request| request.reply));
         self.storage.maintain_files()?;
         self.needs_merge = self.storage.is_merge_due();
+        self.slot_eviction.get_or_insert_with(|| self.storage.create_slot_eviction());
         self.needs_advance = true;
         let now = self.clock.now();
         if is_compaction { self.storage.replica().compact(now) } else { self.storage.replica().maintain(now) }

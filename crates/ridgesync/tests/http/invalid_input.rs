@@ -12,7 +12,10 @@ fn malformed_bodies_and_unknown_keys_are_refused_by_every_endpoint() {
     let fleet = Fleet::new();
     let device = fleet.start_device("tablet");
     let nested = format!(r#"{{"ops":{}"#, "[".repeat(100_000));
-    for request_line in list_operations().iter().filter(|line| !line.starts_with("GET")) {
+    let takes_json = |line: &&String| {
+        !line.starts_with("GET") && !line.contains("/v1/blobs") && !line.ends_with("/v1/bundles/import")
+    };
+    for request_line in list_operations().iter().filter(takes_json) {
         let request_line = &request_line
             .replace("{board}", "0000000000000001")
             .replace("alerts/{id}", "alerts/000000000000000001");

@@ -246,7 +246,7 @@ fn invalid_queries_name_their_parameter() {
         (build_request("in", json!(1)), r#"where[0].value is 1: op "in" expects a list"#),
         (build_request("eq", json!([1])), r#"where[0].value is [1]: op "eq" expects one value"#),
         (build_request("lt", json!(null)), r#"where[0].value is null: op "lt" expects a string"#),
-        (build_request("eq", json!({})), "where[0].value: invalid type: map, expected a field value"),
+        (build_request("eq", json!({})), "where[0].value: expected a field value: a string, a number"),
         (build_request("in", json!([[1]])), "where[0].value: invalid type: sequence"),
         (json!({"where": [{"field": "crew", "op": "eq"}]}), "missing field `value`"),
         (json!({"where": {"crew": 12}}), "where: invalid type: map"),

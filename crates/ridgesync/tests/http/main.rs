@@ -2,7 +2,9 @@
 
 mod access;
 mod alerts;
+mod attachments;
 mod board_updates;
+mod bundles;
 mod changes;
 mod devices;
 mod history;

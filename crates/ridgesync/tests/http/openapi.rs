@@ -68,6 +68,9 @@ fn every_operation_matches_its_description() {
     let notice = Notice::Revocation { device: lost.node.info().device };
     let notice =
         NoticeRequest::try_from(&ridgesync::sign_notice(&fleet.fleet_directory(), notice).unwrap()).unwrap();
+    let grant =
+        ridgesync::grant_access(&fleet.fleet_directory(), "medical", &[device.node.info().device], &[])
+            .unwrap();
     let ops = json!([
         {"op": "create", "board": board, "item": "task"},
         {"op": "create", "board": board, "item": "pump", "fields": {"a": 1, "b": true}, "counters": {"count": 1}},
@@ -85,6 +88,7 @@ fn every_operation_matches_its_description() {
     let alert = device.client.send_alert(&[board], "Wind shift", None).unwrap();
     let mut requests = vec![
         ("GET /v1/conflicts", Value::Null),
+        ("POST /v1/item-ids", json!({"count": 2})),
         ("POST /v1/alerts", json!({"boards": [board], "text": "Evacuate", "request_id": "3"})),
         ("POST /v1/requests/resolve", json!({"request_id": "3"})),
         ("POST /v1/alerts/{id}/ack", Value::Null),
@@ -94,12 +98,16 @@ fn every_operation_matches_its_description() {
         ("PATCH /v1/replica-set", json!({"join": ["0000090000000001"]})),
         ("POST /v1/transactions", json!({"ops": ops, "preconditions": [precondition], "request_id": "1"})),
         ("PATCH /v1/boards/{board}", json!({"name": "Renamed", "closed": false})),
+        ("PATCH /v1/boards/{board}/assignment", json!({"add": [other], "request_id": "4"})),
+        ("PATCH /v1/assignments", json!({"unfollow": [board], "leave": true})),
         ("POST /v1/conflicts/accept", json!({"conflicts": [conflict.id]})),
         ("POST /v1/read", json!({"include_cut": true})),
         ("POST /v1/read", json!({"hashes_only": true, "boards": [board]})),
         ("POST /v1/query", json!({"boards": [board], "where": conditions, "include_tags": true, "limit": 5})),
         ("POST /v1/sync", json!({"address": peer.get_listen_address(), "live": true})),
         ("PATCH /v1/peers", json!({"add": [{"address": peer.get_listen_address()}], "save": true})),
+        ("POST /v1/statements", json!({"statements": [ridgesync::SignedStatement::from_notice(&grant[0])]})),
+        ("POST /v1/boards", json!({"name": "Patients", "access_group": "medical"})),
         ("POST /v1/notices", json!(notice)),
         ("PUT /v1/clock", json!({"offset_s": 1})),
     ];
@@ -117,8 +125,14 @@ fn every_operation_matches_its_description() {
         "GET /v1/devices/{device}/changes",
         "GET /v1/transactions/{id}",
         "GET /v1/status",
+        "GET /v1/access-groups",
+        "GET /v1/assignments",
+        "GET /v1/statements",
         "GET /v1/devices",
+        "GET /v1/devices/{device}/boards",
         "GET /v1/transactions/{id}/holders",
+        "GET /v1/blobs/{hash}/status",
+        "DELETE /v1/blobs/{hash}?force=true",
         "GET /v1/links",
         "GET /v1/sessions",
         "GET /v1/peers",
@@ -142,6 +156,7 @@ fn every_operation_matches_its_description() {
             .replace("{board}", &board.to_string())
             .replace("{id}/ack", &format!("{alert}/ack"))
             .replace("{id}", &transaction.to_string())
+            .replace("{hash}", &"0".repeat(64))
             .replace("{device}", "archive");
         if !body.is_null() {
             assert_eq!(validate(&description, &operation["requestBody"]["content"], &body), Ok(()), "{name}");
@@ -168,7 +183,12 @@ fn every_operation_matches_its_description() {
             "{name}"
         );
     }
-    assert_eq!(untested, BTreeSet::new());
+    let report = json!(device.import_bytes(&peer.export_bytes(&[], None), None).unwrap());
+    let content = &description["paths"]["/v1/bundles/import"]["post"]["responses"]["200"]["content"];
+    assert_eq!(validate(&description, content, &report), Ok(()));
+    let with_files =
+        ["POST /v1/blobs", "GET /v1/blobs/{hash}", "POST /v1/bundles/export", "POST /v1/bundles/import"];
+    assert_eq!(untested, BTreeSet::from(with_files.map(String::from)));
 
     let content = &description["paths"]["/v1/status"]["get"]["responses"]["200"]["content"];
     let mut status = device.send("GET /v1/status", "").parse_json();

@@ -83,3 +83,23 @@ fn a_resolved_request_keeps_its_outcome() {
     assert_eq!(client.list_boards().unwrap().len(), 1);
     assert_eq!(device.node.view().boards()[&board].count_items(), 1);
 }
+
+#[test]
+fn generated_ids_name_new_items_and_match_only_an_equal_search() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let board = device.create_sample_board();
+    let ids = device.send("POST /v1/item-ids", json!({"count": 3})).parse_json()["ids"].clone();
+    let ids: Vec<String> = serde_json::from_value(ids).unwrap();
+    assert!(ids.len() == 3 && ids.is_sorted_by(|left, right| left < right), "{ids:?}");
+    device.commit(ids.iter().map(|id| json!({"op": "create", "board": board, "item": id})).collect());
+    for (search, expected_count) in [(&ids[0][..], 1), (&ids[0][..4], 0)] {
+        let query = format!("search={search}&skip_generated_ids=true&include_count=true");
+        let page = device.send(&format!("GET /v1/boards/{board}/items?{query}"), "").parse_json();
+        assert_eq!(page["items"].as_array().map(Vec::len), Some(expected_count), "{page}");
+    }
+    for count in [0, 10_001] {
+        let response = device.send("POST /v1/item-ids", json!({"count": count}));
+        response.assert_error(400, "invalid_request", "expected 1 to 10000");
+    }
+}

@@ -152,3 +152,30 @@ async fn a_save_point_that_is_written_in_parts_keeps_concurrent_commits() {
     assert!(boards.iter().all(|&board| read_count(&node, board) == Some(1002)));
     assert_eq!(node.get_status().await.unwrap().totals.damage_count, 0);
 }
+
+#[tokio::test]
+async fn a_tablet_evicts_unused_slots_and_a_start_decompresses_none() {
+    const NOTE_LENGTH: usize = 200_000;
+    const CACHE_BYTES: u64 = 12 << 20;
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let count_decompressed_bytes = |node: &Node| {
+        node.view().boards().values().map(|slots| slots.count_decompressed_bytes()).sum::<u64>()
+    };
+    let mut boards = Vec::new();
+    while count_decompressed_bytes(&node) < CACHE_BYTES * 5 / 4 {
+        boards.push(create_board(&node).await);
+        commit_increments(&node, boards[boards.len() - 1], 1, NOTE_LENGTH).await;
+    }
+    wait_until("the unused slots are evicted", async || {
+        node.maintain().await.unwrap();
+        count_decompressed_bytes(&node) <= CACHE_BYTES
+    })
+    .await;
+    assert!(boards.iter().all(|&board| read_count(&node, board) == Some(1)));
+    node.shutdown().await.unwrap();
+    let node = fleet.start("a").await;
+    node.create_board("first commit").await.unwrap();
+    assert_eq!(count_decompressed_bytes(&node), 0);
+    assert!(boards.iter().all(|&board| read_count(&node, board) == Some(1)));
+}

@@ -1,5 +1,7 @@
 //! Meetings and live sessions on links that are cut, silent or shared by many.
 
+mod redials;
+
 use std::time::Duration;
 
 use ridgesync::{Node, NodeConfig, PeerConfig, SyncOptions};

@@ -195,3 +195,32 @@ async fn the_number_of_live_queries_is_bounded_and_shutdown_ends_them() {
     assert!(matches!(replays[0].live_query.next_update().await, Err(Error::ShutDown)));
     assert!(matches!(node.follow_query(Query::default()).await, Err(Error::ShutDown)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_scan_on_several_threads_has_the_order_and_the_limit_of_the_query() {
+    let fleet = Fleet::new();
+    let node = fleet.start("tablet").await;
+    let mut items = Vec::new();
+    for board_index in 0..7 {
+        let board = create_board(&node).await;
+        let describe_item = |index: i64| (board, format!("task-{index}"), (index * 7919 + board_index) % 500);
+        let board_items = Vec::from_iter((0..3_000 + 300 * board_index).map(describe_item));
+        let creates = board_items.iter().map(|(_, id, priority)| build_create(board, id.clone(), *priority));
+        node.commit(creates.collect(), None).await.unwrap();
+        items.extend(board_items.into_iter().filter(|(_, _, priority)| *priority < 400));
+    }
+    let conditions = vec![Condition::new("priority", Operator::Lt, 400)];
+    for (sort, descending) in [(None, false), (Some("priority"), false), (Some("priority"), true)] {
+        let sign = if descending { -1 } else { i64::from(sort.is_some()) };
+        items.sort_by_key(|(board, id, priority)| (sign * priority, *board, id.clone()));
+        for limit in [None, Some(1), Some(10_000)] {
+            let (conditions, sort) = (conditions.clone(), sort.map(str::to_owned));
+            let query = Query { conditions, sort, descending, limit, ..Query::default() };
+            let result = find_rows(&node.view(), &query).unwrap();
+            let expected = items.iter().map(|(board, id, _)| (*board, id.as_str()));
+            let actual = result.rows.iter().map(|row| (row.board(), row.item_id()));
+            assert!(actual.eq(expected.take(limit.unwrap_or(usize::MAX))), "{query:?}");
+            assert_eq!(result.total_count, items.len());
+        }
+    }
+}

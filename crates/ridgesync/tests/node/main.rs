@@ -1,6 +1,7 @@
 //! The node on real files and loopback sockets. Discovery runs only in a network namespace of its own.
 
 mod access;
+mod attachments;
 mod board_mirror;
 mod couriers;
 mod damage;
@@ -19,5 +20,6 @@ mod released_formats;
 mod repairs;
 #[cfg(target_os = "linux")]
 mod resources;
+mod restricted_boards;
 mod saved_peers;
 mod support;

@@ -144,6 +144,7 @@ impl Column {
         let Some(text) = cell.text() else { return Ok(None) };
         let (value, warning) = match self.resolved_type() {
             ColumnType::Number | ColumnType::Counter => self.convert_number(text, separator)?,
+            ColumnType::Blob => (serde_json::from_str(text).ok().map(Value::Blob), None),
             ColumnType::Boolean => (parse_boolean(text).map(Value::Bool), None),
             _ => {
                 let (text, warning) = self.convert_text(cell, text)?;
@@ -160,6 +161,9 @@ impl Column {
             (_, Some(value)) => (value, warning),
             (ColumnType::Number, None) => {
                 bail!(describe_cell("a number. Correct it, or leave the cell empty"))
+            }
+            (ColumnType::Blob, None) => {
+                bail!(describe_cell(r#"an attachment. Write {"blob":HASH,"size":N}"#))
             }
             (ColumnType::Boolean, None) => bail!(describe_cell("a boolean. Write true or false")),
             (_, None) => (Value::Text(text.to_owned()), Some("is not of its type and is stored as text")),

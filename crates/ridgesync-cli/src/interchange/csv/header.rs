@@ -15,14 +15,17 @@ pub enum ColumnType {
     Text,
     Number,
     Boolean,
+    /// References to attachments, as JSON.
+    Blob,
     Counter,
 }
 
 /// The types that a header can declare.
-const TYPE_NAMES: [(&str, ColumnType); 4] = [
+const TYPE_NAMES: [(&str, ColumnType); 5] = [
     ("text", ColumnType::Text),
     ("number", ColumnType::Number),
     ("boolean", ColumnType::Boolean),
+    ("blob", ColumnType::Blob),
     ("counter", ColumnType::Counter),
 ];
 

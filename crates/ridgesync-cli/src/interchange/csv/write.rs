@@ -111,6 +111,7 @@ fn get_column_type(value: &Value) -> ColumnType {
     match value {
         Value::Text(_) => ColumnType::Text,
         Value::Bool(_) => ColumnType::Boolean,
+        Value::Blob(_) => ColumnType::Blob,
         _ => ColumnType::Number,
     }
 }
@@ -119,6 +120,7 @@ fn is_inferable(value: &Value) -> bool {
     match value {
         Value::Text(text) => !is_respelled_date(text),
         Value::Bool(_) => true,
+        Value::Blob(_) => false,
         Value::Float(float) => float.fract() != 0.0,
         integer => format_value(integer).len() <= MAX_EXACT_DIGITS,
     }
@@ -127,6 +129,7 @@ fn is_inferable(value: &Value) -> bool {
 fn format_value(value: &Value) -> String {
     match value {
         Value::Text(text) => format_text(text),
+        Value::Blob(reference) => quote_cell(&reference.to_string()).into_owned(),
         other => format_number(other),
     }
 }

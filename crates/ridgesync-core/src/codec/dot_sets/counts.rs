@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::MAX_ADDED_RANGE_COUNT;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
+use crate::types::range_list::split_while;
 use crate::{DecodeError, DeviceId};
 
 /// The number of contexts for the expected growth of a device.
@@ -73,8 +74,10 @@ impl CountModel {
         changes: &[DeviceChange],
         mut reference: &[(DeviceId, u64)],
     ) -> Result<Vec<DeviceChange>, DecodeError> {
+        let mut remaining = reference;
         let is_known = |change: &&DeviceChange| {
-            reference.binary_search_by_key(&change.device, |(device, _)| *device).is_ok()
+            split_while(&mut remaining, |(device, _)| *device < change.device);
+            remaining.first().is_some_and(|(device, _)| *device == change.device)
         };
         let (known_changes, new_changes): (Vec<_>, Vec<_>) = changes.iter().partition(is_known);
         let (mut changes, mut decoded) = (&known_changes[..], Vec::new());

@@ -26,10 +26,11 @@ pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
         let changes = list_changes(reference, &reference.difference(set), &added);
         CountModel::default().code_changes(encoder, &changes, reference.count_by_device().as_slice())?;
         let (mut model, mut ranges) = (DivisionModel::default(), Vec::new());
+        let mut get_known_part = reference.create_device_cursor();
         for part in added.devices() {
             ranges.clear();
             ranges.extend(part.ranges());
-            model.code_device(encoder, &ranges, part.count_dots(), reference.get_device(part.device()))?;
+            model.code_device(encoder, &ranges, part.count_dots(), get_known_part(part.device()))?;
         }
         Ok(())
     })
@@ -40,10 +41,10 @@ pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, Decode
     decode_with(bytes, reference, |decoder| {
         let known_counts = reference.count_by_device();
         let changes = CountModel::default().code_changes(decoder, &[], known_counts.as_slice())?;
-        let mut model = DivisionModel::default();
+        let (mut model, mut get_known_part) = (DivisionModel::default(), reference.create_device_cursor());
         for change in changes.iter().filter(|change| change.added_count > 0) {
             decoder.check_input()?;
-            model.code_device(decoder, &[], change.added_count, reference.get_device(change.device))?;
+            model.code_device(decoder, &[], change.added_count, get_known_part(change.device))?;
         }
         let removals = changes.iter().filter(|change| !change.removed.is_empty());
         let removed = reference.select_ranks(removals.map(|change| (change.device, &change.removed)));

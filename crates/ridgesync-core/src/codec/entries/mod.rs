@@ -5,6 +5,8 @@ mod known_tasks;
 mod layout;
 mod operations;
 mod payloads;
+mod repair_keys;
+mod repairs;
 mod slot_hashes;
 mod targets;
 mod versions;
@@ -20,10 +22,12 @@ use self::targets::TargetModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
+use crate::codec::lexicon::Lexicon;
 use crate::codec::limits::MAX_MODELLED_LENGTH;
 use crate::codec::models::boards::{BoardIndex, BoardRole, GroupIndex, Member};
 use crate::codec::models::shapes::ShapeModel;
 use crate::codec::models::stamps::EntryStampModel;
+use crate::codec::models::values::ValueModel;
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::stream_context::{References, StreamContext};
@@ -78,17 +82,20 @@ impl EntryModel {
     pub fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Box<Self> {
         let (shared, writers) =
             (SharedModels::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
-        let mut model = Box::new(Self { shared, writers, ..Self::default() });
-        match &context.references {
+        Box::new(Self { shared, writers, ..Self::default() })
+    }
+
+    /// Gives the models `references` and `lexicon`, before the first entry.
+    pub fn load_references(&mut self, references: References, lexicon: Option<Lexicon>) {
+        self.shared.values = ValueModel::new(lexicon);
+        match references {
             References::None => {}
-            References::SlotHashes(boards) => model.targets.hashes = Some(SlotHashModel::new(boards.clone())),
+            References::SlotHashes(boards) => self.targets.hashes = Some(SlotHashModel::new(boards)),
             // Both sides stop at the same error.
             References::Entries(entries) => {
-                model.operations.known_tasks =
-                    KnownTasks::load(entries, &mut model.shared).unwrap_or_default()
+                self.operations.known_tasks = KnownTasks::load(&entries, &mut self.shared).unwrap_or_default()
             }
         }
-        model
     }
 
     /// Codes `entry`, and returns its dot and stamp. A decoder appends the body to `output`. `source` is scratch
@@ -143,12 +150,15 @@ impl EntryModel {
             + self.shapes.get_memory_usage()
             + self.operations.get_memory_usage();
         if value_memory > max_memory {
-            (*values, self.shapes, self.operations) = Default::default();
+            *values = ValueModel::new(values.get_lexicon());
+            (self.shapes, self.operations) = Default::default();
             slots.clear_fields();
         }
         if self.shared.get_slot_memory_usage() + self.targets.get_memory_usage() > max_memory {
             self.shared.clear_slots();
+            let hashes = self.targets.hashes.take();
             (self.targets, self.operations) = Default::default();
+            self.targets.hashes = hashes;
         }
         self.shared.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
     }

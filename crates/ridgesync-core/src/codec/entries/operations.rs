@@ -6,7 +6,8 @@ use super::EntryContext;
 use super::absent_fields::{AbsentFieldModel, KnownAbsentField, KnownAbsentFields};
 use super::known_tasks::KnownTasks;
 use super::layout::{EntryBuilder, derive_repair_content};
-use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage};
+use super::payloads::{KnownContent, Payload, PayloadContext, PayloadModel, PayloadUsage};
+use super::repairs::RepairModel;
 use super::targets::Target;
 use super::versions::{Version, VersionModel};
 use super::write_times::WriteTimeModel;
@@ -24,8 +25,8 @@ use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::slots::{SlotClass, SlotIndex};
 use crate::items::{
-    Address, Amount, Content, Effect, Field, ItemKey, Location, OperationFacts, SliceOperation, StampedField,
-    ValueRef, WriteTime,
+    Address, Amount, Content, Effect, Field, ItemKey, Location, OperationFacts, SliceOperation, ValueRef,
+    WriteTime,
 };
 use crate::{DecodeError, Stamp};
 
@@ -41,23 +42,12 @@ struct Operation<'a, 'source> {
     version: Version,
 }
 
-/// The payload of a move or a repair, as the value models have it.
-#[derive(Default)]
-struct KnownContent {
-    created: Stamp,
-    /// The arrival of each of `fields`.
-    arrival: Stamp,
-    fields: KnownFields,
-    absent: KnownAbsentFields,
-}
-
-impl KnownContent {
-    fn resolve<'a>(&self, values: &'a ValueModel) -> Content<'a> {
-        let fields =
-            self.fields.iter().map(|field| StampedField { arrival: self.arrival, ..field.resolve(values) });
-        let absent = self.absent.iter().map(|field| field.resolve(values));
-        Content { created: self.created, fields: fields.collect(), absent: absent.collect() }
-    }
+/// A repair on the board of its primary operation.
+struct CodedRepair {
+    locations: SmallVec<[Location; 2]>,
+    /// The other boards that `locations` name, in their order.
+    other_boards: SmallVec<[BoardIndex; 4]>,
+    content: KnownContent,
 }
 
 /// The models of operations.
@@ -69,8 +59,7 @@ pub struct OperationModel {
     pub write_times: WriteTimeModel,
     /// The stream starts them.
     pub known_tasks: KnownTasks,
-    /// By the number of the task's known boards that are left to name.
-    is_known_board: [BitModel; 3],
+    known_repairs: RepairModel,
     /// Of the operation being coded, and of those that it implies.
     time: Option<WriteTime>,
     payloads: PayloadModel,
@@ -134,6 +123,7 @@ impl OperationModel {
     pub fn get_memory_usage(&self) -> usize {
         self.absent_fields.iter().map(AbsentFieldModel::get_memory_usage).sum::<usize>()
             + self.payloads.get_memory_usage()
+            + self.known_repairs.get_memory_usage()
             + self.versions.get_memory_usage()
     }
 
@@ -181,14 +171,14 @@ impl OperationModel {
         &mut self,
         coder: &mut C,
         Operation { source, target: Target { slot, payload_slot, .. }, .. }: Operation<'_, '_>,
-        (usage, address): (PayloadUsage, Address),
+        (usage, address, created): (PayloadUsage, Address, Option<Stamp>),
         &EntryContext { stamp, group, .. }: &EntryContext<'_, '_>,
         shared: &mut SharedModels,
     ) -> Result<KnownContent, DecodeError> {
         let mut source = source.and_then(|source| source.effect.content()).cloned().unwrap_or_default();
         let mut arrival = Stamp::ZERO;
         source.fields.iter_mut().for_each(|field| arrival = std::mem::take(&mut field.arrival));
-        let context = PayloadContext { slot, payload_slot, usage, stamp, group };
+        let context = PayloadContext { slot, payload_slot, usage, stamp, group, created };
         let payload = Payload { created: source.created, fields: &source.fields };
         let (created, fields) = self.payloads.code(coder, payload, context, shared)?;
         if !fields.is_empty() {
@@ -331,7 +321,14 @@ impl OperationModel {
             Some(absent) => absent,
             None => {
                 let (usage, stamp, group) = (PayloadUsage::UnpairedMove, context.stamp, context.group);
-                let context = PayloadContext { slot, payload_slot: target.payload_slot, usage, stamp, group };
+                let context = PayloadContext {
+                    slot,
+                    payload_slot: target.payload_slot,
+                    usage,
+                    stamp,
+                    group,
+                    created: None,
+                };
                 self.absent_fields[0].code(coder, listed_fields, (address, None), context, shared)?
             }
         };
@@ -355,7 +352,7 @@ impl OperationModel {
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         let address =
             Address { stamp: context.stamp, board: shared.boards.get_id(shared.slots.get(slot).board) };
-        let content = self.code_payload(coder, operation, (usage, address), context, shared)?;
+        let content = self.code_payload(coder, operation, (usage, address, None), context, shared)?;
         shared.slots.merge_fields(slot, &content.fields);
         shared.slots.get_mut(slot).created = content.created;
         shared.slots.set_class(slot, SlotClass::Task)?;
@@ -367,52 +364,83 @@ impl OperationModel {
         Ok(content.fields)
     }
 
-    fn code_repair<C: Coder>(
+    /// Codes the repair of a task that the references have. Returns `None` for any other.
+    fn code_known_repair<C: Coder>(
         &mut self,
         coder: &mut C,
-        operation: Operation<'_, '_>,
+        Operation { source, target: Target { slot, .. }, .. }: Operation<'_, '_>,
+        &EntryContext { stamp, group, .. }: &EntryContext<'_, '_>,
+        shared: &mut SharedModels,
+    ) -> Result<Option<CodedRepair>, DecodeError> {
+        let Some(task) = self.known_tasks.find_task(shared.slots.get_key(slot)) else { return Ok(None) };
+        let source = match source.map(|source| &source.effect) {
+            Some(Effect::Repair { content, locations }) => (content, &locations[..]),
+            _ => (&Content::default(), &[][..]),
+        };
+        let repair = self.known_repairs.code(coder, source, (task, slot), (stamp, group), shared)?;
+        let own_board = shared.slots.get(slot).board;
+        Ok(repair.map(|(keys, content)| CodedRepair {
+            locations: keys.iter().map(|key| key.location).collect(),
+            other_boards: keys
+                .iter()
+                .filter_map(|key| key.board)
+                .filter(|board| *board != own_board)
+                .collect(),
+            content,
+        }))
+    }
+
+    fn code_other_repair<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        operation @ Operation { source, target: Target { slot, payload_slot, .. }, .. }: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
         shared: &mut SharedModels,
-    ) -> Result<(), DecodeError> {
-        let Operation { source, target: Target { source: index, slot, .. }, version } = operation;
+    ) -> Result<CodedRepair, DecodeError> {
+        let created =
+            source.and_then(|source| source.effect.content()).map_or(Stamp::ZERO, |content| content.created);
+        let (usage, stamp, group) = (PayloadUsage::Repair, context.stamp, context.group);
+        let payload_context = PayloadContext { slot, payload_slot, usage, stamp, group, created: None };
+        let created = self.payloads.code_created(coder, created, payload_context, shared)?;
+        let create_key = Location::new(shared.slots.get_key(slot).birth.board(), created);
         coder.set_column(Column::Destinations);
         let locations = match source.map(|source| &source.effect) {
             Some(Effect::Repair { locations, .. }) => &locations[..],
             _ => &[],
         };
-        let own_board = shared.slots.get(slot).board;
-        let mut boards: SmallVec<[BoardIndex; 4]> = SmallVec::new();
-        let own_id = shared.boards.get_id(own_board);
-        let task = self.known_tasks.find_task(shared.slots.get_key(slot));
-        let mut known_boards = task.map(|task| task.boards.clone()).unwrap_or_default();
-        known_boards.retain(|board| *board != own_board);
-        let locations = self.locations.code(
-            coder,
-            locations,
-            (
-                own_id,
-                Timeline { latest: context.stamp, likely_stamps: task.map_or(&[], |task| &task.stamps) },
-            ),
-            |coder, id| {
-                let index = known_boards.iter().position(|&board| shared.boards.get_id(board) == id);
-                let count = known_boards.len();
-                let board = if count > 0 && self.is_known_board[count.min(3) - 1].code(coder, index.is_some())
-                {
-                    known_boards.remove(coder.code_index(index.unwrap_or(0), count)?)
-                } else {
-                    shared.boards.code(coder, id, context.group, BoardRole::Destination)?
-                };
-                boards.push(board);
+        let (own_id, mut other_boards) =
+            (shared.boards.get_id(shared.slots.get(slot).board), SmallVec::new());
+        let timeline = Timeline { latest: stamp, likely_stamps: &[] };
+        let locations =
+            self.locations.code(coder, locations, (own_id, create_key, timeline), |coder, id| {
+                let board = shared.boards.code(coder, id, group, BoardRole::Destination)?;
+                other_boards.push(board);
                 Ok(shared.boards.get_id(board))
-            },
-        )?;
+            })?;
+        let usage = (PayloadUsage::Repair, Location::find_winning_address(&locations), Some(created));
+        let content = self.code_payload(coder, operation, usage, context, shared)?;
+        Ok(CodedRepair { locations, other_boards, content })
+    }
+
+    fn code_repair<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        operation @ Operation { target: Target { source: index, slot, .. }, version, .. }: Operation<'_, '_>,
+        context: &EntryContext<'_, '_>,
+        shared: &mut SharedModels,
+    ) -> Result<(), DecodeError> {
+        let CodedRepair { locations, other_boards, content } =
+            match self.code_known_repair(coder, operation, context, shared)? {
+                Some(repair) => repair,
+                None => self.code_other_repair(coder, operation, context, shared)?,
+            };
+        let own_board = shared.slots.get(slot).board;
+        let own_id = shared.boards.get_id(own_board);
         let winner = locations.iter().max_by_key(|location| location.rank());
         let winner = winner.and_then(|location| location.board);
-        let usage = (PayloadUsage::Repair, Location::find_winning_address(&locations));
-        let content = self.code_payload(coder, operation, usage, context, shared)?;
         let facts = self.code_facts(coder, operation, OperationKind::Repair, context, shared);
 
-        for (position, board) in std::iter::once(own_board).chain(boards).enumerate() {
+        for (position, board) in std::iter::once(own_board).chain(other_boards).enumerate() {
             let id = shared.boards.get_id(board);
             let mut slot = slot;
             if position > 0 {

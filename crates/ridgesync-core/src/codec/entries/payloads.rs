@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 
+use super::absent_fields::KnownAbsentFields;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
@@ -15,7 +16,7 @@ use crate::codec::models::values::{NAME_CLASS_COUNT, ValueModel};
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::dictionary::Base;
 use crate::codec::shared::slots::SlotIndex;
-use crate::items::{StampedField, ValueRef};
+use crate::items::{Content, StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
 pub const MISSING_REFERENCE: DecodeError =
@@ -28,6 +29,26 @@ pub struct Payload<'a> {
     pub created: Stamp,
     /// The fields with values. Their arrivals are 0.
     pub fields: &'a [StampedField<'a>],
+}
+
+/// The payload of a move or a repair, as the value models have it.
+#[derive(Default)]
+pub struct KnownContent {
+    /// The stamp of the item's create.
+    pub created: Stamp,
+    /// The arrival of each of `fields`.
+    pub arrival: Stamp,
+    pub fields: KnownFields,
+    pub absent: KnownAbsentFields,
+}
+
+impl KnownContent {
+    pub fn resolve<'a>(&self, values: &'a ValueModel) -> Content<'a> {
+        let fields =
+            self.fields.iter().map(|field| StampedField { arrival: self.arrival, ..field.resolve(values) });
+        let absent = self.absent.iter().map(|field| field.resolve(values));
+        Content { created: self.created, fields: fields.collect(), absent: absent.collect() }
+    }
 }
 
 /// The operation that carries a payload.
@@ -53,6 +74,8 @@ pub struct PayloadContext {
     pub stamp: Stamp,
     /// The group of the entry's author.
     pub group: GroupIndex,
+    /// The result of [`PayloadModel::code_created`], if that has preceded.
+    pub created: Option<Stamp>,
 }
 
 /// The models of payloads.
@@ -95,7 +118,7 @@ impl PayloadModel {
             .unwrap_or_default();
         let (has_base, values) = (base_board.is_some(), &mut shared.values);
 
-        let mut created = None;
+        let mut created = context.created;
         if has_base || known_created.is_some() {
             let expected = known_created.or(base.created);
             let is_exact = C::IS_ENCODER
@@ -104,8 +127,9 @@ impl PayloadModel {
             if self.is_exact[usage as usize][usize::from(has_base)].code(coder, is_exact) {
                 return Ok((expected.ok_or(MISSING_REFERENCE)?, merge_fields(known, &base, values)?));
             }
-            if self.is_created_known[usage as usize][usize::from(has_base)]
-                .code(coder, expected == Some(payload.created))
+            if created.is_none()
+                && self.is_created_known[usage as usize][usize::from(has_base)]
+                    .code(coder, expected == Some(payload.created))
             {
                 created = Some(expected.ok_or(MISSING_REFERENCE)?);
             }
@@ -118,6 +142,32 @@ impl PayloadModel {
 
         let (payload, base) = (Payload { created, ..payload }, has_base.then_some(&base));
         Ok((created, self.code_fields(coder, payload, &known, base, timeline, values)?))
+    }
+
+    /// Codes the create stamp ahead of the payload.
+    pub fn code_created<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        created: Stamp,
+        PayloadContext { slot, payload_slot, usage, stamp, group, .. }: PayloadContext,
+        shared: &SharedModels,
+    ) -> Result<Stamp, DecodeError> {
+        coder.set_column(Column::PayloadStamps);
+        let (key, record) = (shared.slots.get_key(slot), payload_slot.map(|slot| shared.slots.get(slot)));
+        let known = record.and_then(|record| record.get_created());
+        let base_board = record
+            .map(|record| record.board)
+            .filter(|&board| known.is_none() && shared.is_in_dictionary(board));
+        let base = shared.dictionary.as_ref().zip(base_board);
+        let expected = known.or_else(|| {
+            base.and_then(|(base, board)| base.get_base(shared.boards.get_id(board), key).created)
+        });
+        let is_known = &mut self.is_created_known[usage as usize][usize::from(base.is_some())];
+        if (known.is_some() || base.is_some()) && is_known.code(coder, expected == Some(created)) {
+            return expected.ok_or(MISSING_REFERENCE);
+        }
+        let timeline = Timeline { latest: stamp, likely_stamps: shared.boards.get_stamps(group) };
+        Ok(self.created_stamps.code(coder, created, (key.id, group), timeline))
     }
 
     /// Codes each field of `payload`, whose create stamp both sides have, as one of `known`, one of `base`, or in full.

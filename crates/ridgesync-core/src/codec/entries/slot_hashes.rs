@@ -9,12 +9,14 @@ use crate::codec::entropy::numbers::{BitModel, NumberModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::id_patterns::extract_pattern;
 use crate::codec::shared::dictionary::hash_key;
-use crate::items::{BoardMap, ItemKey, Slot};
+use crate::items::{BoardMap, ItemKey, Slot, is_generated_id};
 use crate::{BoardId, DecodeError};
 
 /// A hash has this many bits more than the board's number of slots. So at most one in 2^19 is ambiguous, which costs a
 /// round trip and the rest of the stream.
 const MARGIN_BITS: u32 = 19;
+/// After this many hashes, the margin grows by a bit each time that their number doubles.
+const MIN_DOUBLED_COUNT: u64 = 1 << 12;
 
 /// Assumed for a board that the sender does not store.
 const DEFAULT_SLOT_COUNT: usize = 1 << 12;
@@ -28,16 +30,17 @@ pub struct SlotHashModel {
     boards: BoardMap,
     /// Only a decoder fills it: the slots of each board that a hash has named, ascending by their hashes.
     slots: HashMap<BoardId, Vec<(u64, Slot)>>,
-    /// Only an encoder fills it: the hashes of the ids' patterns so far. Numbered ids are shorter than hashes.
+    /// Only an encoder fills it: the hashes of the ids' patterns so far. Numbered ids, except generated ones, are shorter than hashes.
     patterns: HashSet<u64>,
+    hash_count: u64,
     is_hashed: BitModel,
     count_widths: NumberModel,
 }
 
 impl SlotHashModel {
     pub fn new(boards: BoardMap) -> Self {
-        let (slots, patterns, is_hashed, count_widths) = Default::default();
-        Self { boards, slots, patterns, is_hashed, count_widths }
+        let (slots, patterns, hash_count, is_hashed, count_widths) = Default::default();
+        Self { boards, slots, patterns, hash_count, is_hashed, count_widths }
     }
 
     /// Codes and returns `key`, which the receiver has on `board` unless it `is_new`. Returns `None` if the caller must code it.
@@ -51,7 +54,7 @@ impl SlotHashModel {
         let is_hashed = C::IS_ENCODER
             && !is_new
             && key.id.len() >= MIN_ID_LENGTH
-            && self.patterns.insert(xxh3_64(&extract_pattern(key.id)));
+            && (is_generated_id(key.id) || self.patterns.insert(xxh3_64(&extract_pattern(key.id))));
         if !self.is_hashed.code(coder, is_hashed) {
             return Ok(None);
         }
@@ -59,7 +62,9 @@ impl SlotHashModel {
         let slot_count = state.map_or(DEFAULT_SLOT_COUNT, |state| state.slot_count());
         let count_width = self.count_widths.code(coder, get_width(slot_count as u64, 32) as u64);
         DecodeError::check_limit("the width of a board's slot count", count_width, 32)?;
-        let bit_count = count_width as u32 + MARGIN_BITS;
+        self.hash_count += 1;
+        let bit_count =
+            (count_width as usize + get_width(self.hash_count / MIN_DOUBLED_COUNT, 8)) as u32 + MARGIN_BITS;
         let truncate = |hash: u64| hash >> (64 - bit_count);
         let bits = coder.code_raw_bits(truncate(hash_key(key)), bit_count);
         if C::IS_ENCODER {

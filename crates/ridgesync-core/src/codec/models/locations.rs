@@ -18,18 +18,19 @@ pub struct LocationModel {
     is_delete: [BitModel; 2],
     has_verdict: [BitModel; 2],
     is_retracted: BitModel,
+    is_create: BitModel,
     /// By whether the key has a verdict.
     is_settled: [BitModel; 2],
     ages: AgeModel,
 }
 
 impl LocationModel {
-    /// Codes `locations` for a slot on `own_board`. `code_board` codes any other board.
+    /// Codes `locations` for a slot on `own_board`, whose task has started with `create_key`. `code_board` codes any other board.
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         locations: &[Location],
-        (own_board, timeline): (BoardId, Timeline<'_>),
+        (own_board, create_key, timeline): (BoardId, Location, Timeline<'_>),
         mut code_board: impl FnMut(&mut C, BoardId) -> Result<BoardId, DecodeError>,
     ) -> Result<SmallVec<[Location; 2]>, DecodeError> {
         let count = check_count(self.counts.code_count(coder, locations.len()))?;
@@ -47,7 +48,12 @@ impl LocationModel {
             } else {
                 Some(code_board(coder, source.board.unwrap_or_default())?)
             };
-            let stamp = self.ages.code(coder, source.stamp, Stamp::ZERO, timeline);
+            let stamp = match board == create_key.board
+                && self.is_create.code(coder, source.stamp == create_key.stamp)
+            {
+                true => create_key.stamp,
+                false => self.ages.code(coder, source.stamp, Stamp::ZERO, timeline),
+            };
             let has_verdict = self.has_verdict[usize::from(is_own_board)].code(coder, source.has_verdict());
             let is_retracted = has_verdict && self.is_retracted.code(coder, source.is_retracted);
             let is_settled = self.is_settled[usize::from(has_verdict)].code(coder, source.is_settled);

@@ -4,6 +4,7 @@ use crate::DecodeError;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
+use crate::codec::lexicon::Lexicon;
 use crate::codec::text::hex::HexModel;
 use crate::codec::text::literals::LiteralModel;
 use crate::codec::text::{TextModel, TextStyle};
@@ -68,6 +69,16 @@ pub enum AmountKind {
 }
 
 impl ValueModel {
+    /// Starts with the words of `lexicon`.
+    pub fn new(lexicon: Option<Lexicon>) -> Self {
+        Self { text: TextModel::new(lexicon), ..Self::default() }
+    }
+
+    /// The lexicon that it has started with.
+    pub fn get_lexicon(&self) -> Option<Lexicon> {
+        self.text.lexicon().cloned()
+    }
+
     /// Codes a name.
     pub fn code_name<C: Coder>(&mut self, coder: &mut C, name: &[u8]) -> Result<NameSymbol, DecodeError> {
         if let Some(symbol) = self.name_vocabulary.code(coder, self.names.find(name)) {
@@ -157,9 +168,9 @@ impl ValueModel {
         self.fields[name as usize].amounts[kind as usize].code(coder, amount)
     }
 
-    /// The number of distinct words and separators in all text so far.
-    pub fn count_tokens(&self) -> usize {
-        self.text.count_tokens()
+    /// See [`TextModel::count_informative_tokens`].
+    pub fn count_informative_tokens(&self) -> usize {
+        self.text.count_informative_tokens()
     }
 
     /// The text of `name`.

@@ -11,16 +11,19 @@
 //!
 //! No argument depends on the entry being encoded, or on what was concurrent with what.
 
-use bytes::Bytes;
+use std::ops::Range;
+use std::sync::OnceLock;
+
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::slots::SlotClass;
 use crate::items::{
-    Birth, BoardMap, Effect, ItemKey, Location, SliceOperation, Slot, SlotData, StampedField, Tallies,
-    ValueRef, is_removable_marker, parse_slice, prefetch_slots,
+    BoardMap, BoardState, Effect, ItemKey, Location, SliceOperation, Slot, SlotData, StampedField, Tallies,
+    ValueRef, is_removable_marker, prefetch_slots,
 };
+use crate::types::board_slices::{BoardSlices, EntrySlice};
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
 
@@ -43,6 +46,23 @@ struct LaterBoard {
     writes: HashMap<u64, LaterWrite>,
     /// By the hash of the item key, the slot's first move out.
     departures: HashMap<u64, Departure>,
+    /// The bytes of each [`Departure::arrival`]. A reference would keep all entries in memory until the encoder ends.
+    arrival_bytes: Vec<u8>,
+    /// The result of [`undo_later_slices`] for each slot of the board.
+    receiver_slots: OnceLock<Box<[ReceiverSlot]>>,
+}
+
+/// The receiver's tallies of a slot, if it has that slot, and whether it has the same fields.
+type ReceiverSlot = Option<(Tallies, bool)>;
+
+/// What one board's slices add to [`LaterBoard::writes`] and [`LaterBoard::departures`], unless the receiver lacks the slot.
+/// Most writes are those of creates and arrivals, so that mostly is the case.
+#[derive(Default)]
+struct Candidates<'a> {
+    /// The hash of the item key, the [`hash_write`], and whether the slice carries the field or only lists it.
+    writes: Vec<(u64, u64, bool)>,
+    /// The hash of the item key, the [`Departure::base_count`], and the arguments of [`find_operation`].
+    departures: Vec<(u64, Option<u64>, &'a Entry, BoardId, ItemKey<'a>)>,
 }
 
 /// What the later slices do with one field or create stamp.
@@ -58,7 +78,7 @@ struct Departure {
     /// The slice count that the slot had at `from`, if the author of the move had all slices of `from`.
     base_count: Option<u64>,
     /// The encoded destination half, if it is among the later slices.
-    arrival: Option<Bytes>,
+    arrival: Option<Range<usize>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -67,6 +87,8 @@ struct LaterSlices {
     task_balance: i32,
     supply_balance: i32,
     has_content: bool,
+    /// Whether the receiver is known to lack the slot. All of its fields are then carried, and none is recorded.
+    is_new: bool,
 }
 
 /// The content of a slot at `from`.
@@ -126,36 +148,41 @@ impl<'a> Base<'a> {
 /// A search for the destination half of a move reads at most this many operations, so that it is not quadratic.
 const MAX_SEARCHED_OPERATION_COUNT: usize = 16;
 
+/// About one slice in this many is the first departure of its task, and as many are a first arrival.
+const SLICES_PER_MOVE: usize = 6;
+
 /// The name under which a create stamp is recorded. No valid name is equal to it.
 const CREATED: &[u8] = b"\xff";
 
 impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
-        let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let (mut first_departures, mut arrivals) = (HashMap::default(), HashSet::default());
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
-        // Board by board, the tables that are filled stay in the CPU's cache.
-        let mut slices = Vec::with_capacity(2 * entries.len());
-        for (index, entry) in entries.iter().enumerate() {
-            slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, index, slice)));
-        }
-        slices.sort_unstable_by_key(|&(board, index, _)| (board, index));
-        for slices in slices.chunk_by(|left, right| left.0 == right.0) {
-            let later = later.entry(slices[0].0).or_default();
-            for &(board, index, slice) in slices {
-                for operation in parse_slice(slice) {
-                    let key_hash = hash_key(operation.key());
-                    later.record_operation(entries[index], &operation, key_hash);
+        let (slices, mut candidates) = (BoardSlices::new(&entries), Candidates::default());
+        let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
+        let move_count = slices.count_slices() / SLICES_PER_MOVE;
+        let mut first_departures = HashMap::with_capacity_and_hasher(move_count, Default::default());
+        let mut arrivals = HashSet::with_capacity_and_hasher(move_count, Default::default());
+        for (board, slices) in slices.list_boards() {
+            let (later, state) = (later.entry(board).or_default(), boards.get(&board));
+            later.slots.reserve(slices.len().min(state.map_or(0, BoardState::slot_count)));
+            for slice in slices {
+                SliceOperation::visit_slice(slice.operations, |operation| {
+                    let (key_hash, index) = (hash_key(operation.key()), slice.entry_index);
+                    later.record_operation((entries[index], slice), operation, key_hash, &mut candidates);
                     if matches!(operation.effect, Effect::MoveOut { .. }) {
                         let first = first_departures.entry(key_hash).or_insert((index, board));
                         *first = (index, board).min(*first);
                     } else if matches!(operation.effect, Effect::MoveIn { .. }) {
                         arrivals.insert(key_hash);
                     }
-                }
+                });
             }
+            if let Some(state) = state.filter(|state| state.is_scan_cheaper(slices.len())) {
+                later.mark_new_slots(state);
+            }
+            later.record_candidates(&mut candidates);
         }
         Self { boards, later, first_departures, arrivals }
     }
@@ -187,16 +214,16 @@ impl Dictionary {
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
     /// and with whether its fields are certain to be the receiver's.
     pub fn get_slots(&self, board: BoardId) -> impl Iterator<Item = (&Slot, Tallies, bool)> {
-        let later_board = self.later.get(&board);
-        self.boards
-            .get(&board)
-            .inspect(|state| prefetch_slots(state))
-            .into_iter()
-            .flat_map(|state| state.slots())
-            .filter_map(move |slot| {
-                undo_later_slices(slot, later_board)
-                    .map(|(tallies, is_unchanged)| (slot, tallies, is_unchanged))
-            })
+        let state = self.boards.get(&board).inspect(|state| prefetch_slots(state));
+        let undone = state.zip(self.later.get(&board)).map(|(state, later)| {
+            let undo_slices = |slot| undo_later_slices(slot, Some(later));
+            later.receiver_slots.get_or_init(|| state.slots().map(undo_slices).collect())
+        });
+        state.into_iter().flat_map(BoardState::slots).enumerate().filter_map(move |(index, slot)| {
+            let (tallies, is_unchanged) =
+                undone.map_or_else(|| undo_later_slices(slot, None), |undone| undone[index])?;
+            Some((slot, tallies, is_unchanged))
+        })
     }
 
     /// What this side knows of the receiver's content of the item `key` on `board`.
@@ -216,20 +243,23 @@ impl Dictionary {
     /// Like [`Dictionary::get_base`], for a `slot` that [`Dictionary::get_slots`] has returned.
     pub fn parse_base<'a>(&'a self, board: BoardId, slot: &'a Slot) -> Base<'a> {
         let later = self.later.get(&board).map(|later| (later, hash_key(slot.key())));
+        let is_new =
+            later.and_then(|(later, key_hash)| later.slots.get(&key_hash)).is_some_and(|slot| slot.is_new);
         let find_write = |name, stamp| {
             let write =
                 later.and_then(|(later, key_hash)| later.writes.get(&hash_write(key_hash, name, stamp)));
-            write.copied().unwrap_or_default()
+            write.copied().unwrap_or(LaterWrite { is_carried: is_new, is_listed_first: false })
         };
         let data = slot.parse();
         let departure = later.and_then(|(later, key_hash)| {
             let departure = later.departures.get(&key_hash)?;
             (undo_later_slices(slot, Some(later))?.0.slice_count == departure.base_count?)
-                .then_some(departure)
+                .then(|| Some(&later.arrival_bytes[departure.arrival.clone()?]))
         });
-        let arrival = departure
-            .and_then(|departure| SliceOperation::read(&mut Reader::new(departure.arrival.as_ref()?)).ok());
-        let moved = arrival.as_ref().and_then(|arrival| arrival.effect.content());
+        let mut arrival = SliceOperation::default();
+        let has_arrival =
+            departure.flatten().is_some_and(|bytes| arrival.read_in_place(&mut Reader::new(bytes)).is_ok());
+        let moved = arrival.effect.content().filter(|_| has_arrival);
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
         let created = Some(data.content.created)
@@ -261,16 +291,20 @@ impl Dictionary {
 
 impl LaterBoard {
     #[inline]
-    fn record_operation(&mut self, entry: &Entry, operation: &SliceOperation<'_>, key_hash: u64) {
-        let (effect, stamp) = (&operation.effect, operation.get_stamp(entry.stamp));
+    fn record_operation<'a>(
+        &mut self,
+        (entry, slice): (&'a Entry, &EntrySlice<'_>),
+        operation: &SliceOperation<'a>,
+        key_hash: u64,
+        candidates: &mut Candidates<'a>,
+    ) {
+        let (effect, stamp) = (&operation.effect, operation.get_stamp(slice.get_stamp()));
         let mut tallies = Tallies::default();
         tallies.apply(effect);
         let later = self.slots.entry(key_hash).or_default();
         if let Effect::MoveOut { to, .. } = effect {
-            self.departures.entry(key_hash).or_insert_with(|| Departure {
-                base_count: operation.stated_count.map(|count| count.wrapping_sub(later.slice_count as u64)),
-                arrival: find_operation(entry, *to, operation.key()),
-            });
+            let base_count = operation.stated_count.map(|count| count.wrapping_sub(later.slice_count as u64));
+            candidates.departures.push((key_hash, base_count, entry, *to, operation.key()));
         }
         later.slice_count = later.slice_count.wrapping_add(tallies.slice_count as i32);
         later.task_balance = later.task_balance.wrapping_add(tallies.task_balance as i32);
@@ -279,7 +313,7 @@ impl LaterBoard {
         later.has_content |= operation.incarnation != Stamp::ZERO || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
             later.has_content = true;
-            self.writes.entry(hash_write(key_hash, name, stamp)).or_default().is_carried = true;
+            candidates.writes.push((key_hash, hash_write(key_hash, name, stamp), true));
         };
         match effect {
             Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
@@ -295,24 +329,72 @@ impl LaterBoard {
             // The author's slot had every listed field that the same transaction did not write.
             Effect::MoveOut { content, .. } => {
                 for field in &content.absent {
-                    let write = self.writes.entry(hash_write(key_hash, field.name, field.stamp)).or_default();
-                    write.is_carried |= field.stamp >= field.address.stamp;
-                    write.is_listed_first |= !write.is_carried;
+                    let write_hash = hash_write(key_hash, field.name, field.stamp);
+                    candidates.writes.push((key_hash, write_hash, field.stamp >= field.address.stamp));
                 }
             }
             Effect::Delete { .. } => {}
         }
     }
+
+    /// Sets [`LaterSlices::is_new`] and `receiver_slots` from the sender's `state` of the board.
+    fn mark_new_slots(&mut self, state: &BoardState) {
+        prefetch_slots(state);
+        let undo_slices = |slot: &Slot| {
+            let later = self.slots.get_mut(&hash_key(slot.key()));
+            let undone = later.as_deref().copied().unwrap_or_default().undo(slot);
+            later.into_iter().for_each(|later| later.is_new = undone.is_none());
+            undone
+        };
+        self.receiver_slots = OnceLock::from(Box::from_iter(state.slots().map(undo_slices)));
+    }
+
+    /// Takes all `candidates`, and records those whose slot the receiver may have.
+    fn record_candidates(&mut self, Candidates { writes, departures }: &mut Candidates<'_>) {
+        let is_shared = |key_hash: &u64| !self.slots[key_hash].is_new;
+        writes.retain(|(key_hash, ..)| is_shared(key_hash));
+        departures.retain(|(key_hash, ..)| is_shared(key_hash));
+        self.writes.reserve(writes.len());
+        for (_, write_hash, is_carried) in writes.drain(..) {
+            let write = self.writes.entry(write_hash).or_default();
+            write.is_carried |= is_carried;
+            write.is_listed_first |= !write.is_carried;
+        }
+        for (key_hash, base_count, entry, to, key) in departures.drain(..) {
+            self.departures.entry(key_hash).or_insert_with(|| {
+                let arrival = find_operation(entry, to, key).map(|bytes| {
+                    self.arrival_bytes.extend_from_slice(bytes);
+                    self.arrival_bytes.len() - bytes.len()..self.arrival_bytes.len()
+                });
+                Departure { base_count, arrival }
+            });
+        }
+    }
+}
+
+impl LaterSlices {
+    /// `slot` without these slices.
+    #[inline]
+    fn undo(self, slot: &Slot) -> ReceiverSlot {
+        let current = slot.tallies();
+        let tallies = Tallies {
+            slice_count: current.slice_count.wrapping_sub(self.slice_count as u64),
+            task_balance: current.task_balance.wrapping_sub(self.task_balance.into()),
+            supply_balance: current.supply_balance.wrapping_sub(self.supply_balance.into()),
+        };
+        (tallies.slice_count != 0).then_some((tallies, slot.is_located() && !self.has_content))
+    }
 }
 
 /// The encoded operation of `entry` on the slot of `key` on `board`, if that slice is short.
-fn find_operation(entry: &Entry, board: BoardId, key: ItemKey<'_>) -> Option<Bytes> {
+fn find_operation<'a>(entry: &'a Entry, board: BoardId, key: ItemKey<'_>) -> Option<&'a [u8]> {
     let mut reader = Reader::new(entry.as_ref().slices().find(|(other, _)| *other == board)?.1);
+    let mut operation = SliceOperation::default();
     for _ in 0..MAX_SEARCHED_OPERATION_COUNT {
         let start = reader.remaining;
-        if SliceOperation::read(&mut reader).ok()?.key() == key {
-            // A reference would keep the buffer of all selected entries in memory until the encoder ends.
-            return Some(Bytes::copy_from_slice(&start[..start.len() - reader.remaining.len()]));
+        operation.read_in_place(&mut reader).ok()?;
+        if operation.key() == key {
+            return Some(&start[..start.len() - reader.remaining.len()]);
         }
     }
     None
@@ -321,24 +403,14 @@ fn find_operation(entry: &Entry, board: BoardId, key: ItemKey<'_>) -> Option<Byt
 /// A hash of `key` that is equal on both sides.
 #[inline]
 pub fn hash_key(key: ItemKey<'_>) -> u64 {
-    let board =
-        key.birth.board().map_or(u64::from(key.birth == Birth::Unknown), |board| board.0.wrapping_add(2));
-    // A short input is only added to the seed, so similar seeds and similar ids would collide.
-    let birth = u128::from(board) << 32 | u128::from(key.birth.generation());
-    xxh3_64_with_seed(key.id, xxh3_64(&birth.to_le_bytes()))
+    key.compute_hash()
 }
 
-/// The receiver's tallies of `slot`, if it has that slot, and whether it has the same fields.
+/// What the receiver has of `slot`.
 #[inline]
-fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(Tallies, bool)> {
+fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> ReceiverSlot {
     let later = later_board.and_then(|later| later.slots.get(&hash_key(slot.key())));
-    let (later, current) = (later.copied().unwrap_or_default(), slot.tallies());
-    let tallies = Tallies {
-        slice_count: current.slice_count.wrapping_sub(later.slice_count as u64),
-        task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
-        supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
-    };
-    (tallies.slice_count != 0).then_some((tallies, slot.is_located() && !later.has_content))
+    later.copied().unwrap_or_default().undo(slot)
 }
 
 #[inline]

@@ -54,7 +54,8 @@ pub fn code_priming<C: Coder>(
             .filter(|(_, (_, tallies, _))| SlotClass::from_tallies(*tallies) == SlotClass::Task);
         for (rank, (index, (slot, tallies, is_unchanged))) in (1..).zip(tasks) {
             coder.check_input()?;
-            let credit = sent_length / INITIAL_CREDIT_DIVISOR + values.count_tokens() * CREDIT_PER_TOKEN;
+            let credit =
+                sent_length / INITIAL_CREDIT_DIVISOR + values.count_informative_tokens() * CREDIT_PER_TOKEN;
             if values.get_memory_usage() + name_lists.get_memory_usage() > MAX_PRIMED_MEMORY
                 || !has_room.code(coder, length < credit.min(sent_length.saturating_mul(MAX_CREDIT_FACTOR)))
             {

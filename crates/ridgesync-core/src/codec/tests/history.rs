@@ -6,7 +6,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+use crate::codec::{
+    EntryDecoder, EntryEncoder, Lexicon, SenderDictionary, StreamContext, TrainingLimits, train_lexicon,
+};
 use crate::entry::RequestHash;
 use crate::items::{
     BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices_at, coalesce_entries,
@@ -93,12 +95,24 @@ impl History {
         let [receiver_boards, mut sender_boards] = [(); 2].map(|()| self.build_coalesced_boards(&from));
         self.apply_entries(&mut sender_boards, &sender_cut.difference(&from));
         CatchUp {
-            context: StreamContext { from, boards: scope, ..StreamContext::default() },
+            context: StreamContext {
+                from,
+                boards: scope,
+                lexicons: self.draw_lexicons(),
+                ..StreamContext::default()
+            },
             receiver_boards,
             sender_boards,
             sent,
             unsent,
         }
+    }
+
+    /// No lexicon, or the first parts of that of some cut.
+    pub fn draw_lexicons(&mut self) -> Vec<Lexicon> {
+        let (cut, limits) = (self.draw_cut(), TrainingLimits { min_token_count: 0, part_word_count: 3 });
+        let lexicon = train_lexicon(self.build_boards(&cut).values().cloned(), None, limits);
+        Vec::from_iter(lexicon.map(|lexicon| lexicon.truncate_parts(self.rng.random_range(0..6))))
     }
 
     /// The state at `cut` of a device that has received some of it as a difference.

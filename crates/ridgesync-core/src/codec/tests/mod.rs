@@ -2,9 +2,11 @@
 
 mod differences;
 mod history;
+mod lexicons;
 mod malformed;
 mod models;
 mod references;
+mod repairs;
 mod stateless;
 mod streams;
 mod transfers;

@@ -13,8 +13,8 @@ use crate::codec::{
 };
 use crate::items::{
     AbsentField, Address, Birth, BoardMap, Content, Difference, Effect, Location, Operation, SliceOperation,
-    SlotData, SlotDifference, StampedField, Value, ValueRef, apply_entry, build_slices, coalesce_entries,
-    compress_paths,
+    SlotData, SlotDifference, StampedField, TaskIndex, Value, ValueRef, apply_entry, build_repair,
+    build_slices, coalesce_entries, compress_paths,
 };
 use crate::varint::Reader;
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, Stamp};
@@ -46,7 +46,13 @@ impl Transfer {
         let (receiver_boards, sender_boards) =
             (history.build_coalesced_boards(&dictionary_cut), history.build_boards(&sender_cut));
         let mut difference = compress_paths(&coalesce_entries(&sent, &unsent, &sender_boards));
-        let mut context = TransferContext { boards: history.boards.clone(), ..Default::default() };
+        let reference_count = *[0, 10, 100].choose(&mut history.rng).unwrap();
+        let mut context = TransferContext {
+            boards: history.boards.clone(),
+            references: history.entries.choose_multiple(&mut history.rng, reference_count).cloned().collect(),
+            lexicons: history.draw_lexicons(),
+            ..Default::default()
+        };
         for &board in &history.boards {
             match history.rng.random_range(0..8) {
                 0 => {}
@@ -159,7 +165,10 @@ fn the_wire_format_is_unchanged() {
     let context = TransferContext { boards, dictionary_boards, ..Default::default() };
     let transfer = Transfer { context, receiver_boards, sender_boards, later_entries: sent, difference };
     transfer.assert_round_trip(2048);
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()), 8_296_911_331_075_037_698);
+    assert_eq!(
+        xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
+        11_756_526_708_505_350_871
+    );
 }
 
 #[test]
@@ -331,6 +340,59 @@ fn a_returning_task_is_named_by_its_forwarding_record_on_another_board() {
     // The index among the records has 9 bits, and the stamp of the move about 13. An id alone has 119.
     let bit_count = transfer.assert_round_trip(8192) * 8 / TASK_COUNT;
     assert!(bit_count < 28, "a task takes {bit_count} bits");
+}
+
+#[test]
+fn a_task_that_the_receiver_has_moved_concurrently_is_coded_against_its_upload_and_the_repair() {
+    const TASK_COUNT: usize = 200;
+    let (mut rng, [other, source, own]) = (ChaCha8Rng::seed_from_u64(1), [1, 2, 3].map(BoardId));
+    let ids = Vec::from_iter((0..TASK_COUNT).map(|_| format!("{:032x}", rng.random::<u128>())));
+    let append_entry = |boards: &mut BoardMap, stamp, slices: Vec<(BoardId, Vec<u8>)>| {
+        let entry =
+            Entry::new(Dot::default(), stamp, None, slices.iter().map(|(board, slice)| (*board, &slice[..])));
+        apply_entry(boards, &entry);
+        entry
+    };
+    let mut time_s = 1_800_000_000;
+    let mut commit_for_each_task = |boards: &mut BoardMap, create_operation: &dyn Fn(String) -> Operation| {
+        let commit = |id: &String| {
+            time_s += rng.random_range(1..1_000);
+            let stamp = Stamp::from_seconds(time_s);
+            let slices = build_slices(boards, &[create_operation(id.clone())], stamp).unwrap();
+            append_entry(boards, stamp, slices)
+        };
+        Vec::from_iter(ids.iter().map(commit))
+    };
+    let mut receiver_boards = BoardMap::new();
+    commit_for_each_task(&mut receiver_boards, &|item| Operation::Create {
+        board: source,
+        fields: [("code".to_owned(), Value::from(String::from_iter(item.chars().rev())))].into(),
+        item,
+        counters: Default::default(),
+    });
+    let mut sender_boards = receiver_boards.clone();
+    let missed =
+        commit_for_each_task(&mut sender_boards, &|item| Operation::Move { board: source, item, to: other });
+    let uploaded =
+        commit_for_each_task(&mut receiver_boards, &|item| Operation::Move { board: source, item, to: own });
+    uploaded.iter().for_each(|entry| apply_entry(&mut sender_boards, entry));
+    let keys = sender_boards[&source].slots().map(|slot| (source, slot.key()));
+    let slices = build_repair(&sender_boards, &TaskIndex::new(true), keys);
+    let repair = append_entry(&mut sender_boards, Stamp::from_seconds(1_900_000_000), slices);
+
+    let scope = vec![other, source, own];
+    let mut transfer = Transfer {
+        context: TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() },
+        difference: coalesce_entries(&missed, [&repair], &sender_boards),
+        later_entries: [&missed[..], std::slice::from_ref(&repair)].concat(),
+        receiver_boards,
+        sender_boards,
+    };
+    // The id and the value each have 128 bits.
+    assert!(transfer.assert_round_trip(8192) * 8 / TASK_COUNT > 256);
+    transfer.context.references = [uploaded, vec![repair]].concat();
+    let bit_count = transfer.assert_round_trip(8192) * 8 / TASK_COUNT;
+    assert!(bit_count < 24, "a task takes {bit_count} bits");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 pub mod hex;
 pub mod literals;
 mod phrases;
-mod tokens;
+pub mod tokens;
 
 use smallvec::SmallVec;
 
@@ -16,6 +16,7 @@ use crate::codec::entropy::mixer::Mixer;
 use crate::codec::entropy::numbers::{BitModel, get_half_octave};
 use crate::codec::entropy::range_coder::{Coder, Trainer};
 use crate::codec::entropy::vocabulary::Interner;
+use crate::codec::lexicon::{Lexicon, LexiconModel};
 use crate::codec::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
 
 /// The number of token positions with their own probability of ending the text.
@@ -29,6 +30,9 @@ const PROBE_INTERVAL: u32 = 32;
 /// See [`TextStyle::novelty`].
 const MIN_NOVELTY: f32 = 2.0;
 
+/// The tokens of a text, each with its symbol unless it is new.
+type Tokens<'a> = SmallVec<[(&'a [u8], Option<u32>); 32]>;
+
 /// What all fields share: the tokens, and what follows each.
 #[derive(Default)]
 pub struct TextModel {
@@ -41,6 +45,11 @@ pub struct TextModel {
     successors: [Vec<SparseCounts>; 2],
     phrases: PhraseHistory,
     literals: LiteralModel,
+    lexicon: Option<Lexicon>,
+    /// It is loaded for the first new token.
+    lexicon_model: Option<LexiconModel>,
+    /// See [`TextModel::count_informative_tokens`].
+    informative_count: usize,
     scratch: Vec<u8>,
     memory_usage: usize,
 }
@@ -68,9 +77,20 @@ pub struct TextStyle {
     /// The last class is for tokens without a context.
     is_end: [[BitModel; BitModel::CLASS_COUNT + 1]; POSITION_COUNT],
     is_new: [BitModel; BitModel::CLASS_COUNT + 1],
+    is_in_lexicon: BitModel,
 }
 
 impl TextModel {
+    /// Starts with the words of `lexicon`.
+    pub fn new(lexicon: Option<Lexicon>) -> Self {
+        Self { lexicon, ..Self::default() }
+    }
+
+    /// The lexicon that it has started with.
+    pub fn lexicon(&self) -> Option<&Lexicon> {
+        self.lexicon.as_ref()
+    }
+
     /// Starts the style of a new field.
     pub fn create_style(&mut self) -> Box<TextStyle> {
         self.memory_usage += 5000;
@@ -85,6 +105,7 @@ impl TextModel {
             frequency_mixer,
             is_end: [Default::default(); POSITION_COUNT],
             is_new,
+            is_in_lexicon: BitModel::default(),
         })
     }
 
@@ -101,10 +122,9 @@ impl TextModel {
             || style.text_count.is_multiple_of(PROBE_INTERVAL);
         // The contexts of the last two tokens, the latest first.
         let mut contexts = uses_contexts.then(|| [self.enter_context(style.start, style); 2]);
-        // The searches miss the CPU's cache. In one loop they overlap.
-        let tokens: SmallVec<[_; 32]> =
-            split_tokens(text).map(|token| (token, self.tokens.find(token))).collect();
-        let (mut tokens, first_count) = (tokens.into_iter(), self.tokens.len());
+        let mut tokens = Tokens::new();
+        self.find_tokens(text, &mut tokens);
+        let (mut tokens, first_count) = (tokens.iter().copied(), self.tokens.len());
         let style_memory = style.frequencies.get_memory_usage();
         let (start, mut follows_word) = (output.len(), false);
         for position in 0..=MAX_MODELLED_LENGTH {
@@ -146,9 +166,9 @@ impl TextModel {
         }
     }
 
-    /// The number of distinct tokens.
-    pub fn count_tokens(&self) -> usize {
-        self.context_indices.len()
+    /// The number of distinct tokens that have told more than the lexicon: their spelling, or what follows them.
+    pub fn count_informative_tokens(&self) -> usize {
+        self.informative_count
     }
 
     /// An estimate of the bytes allocated.
@@ -157,6 +177,25 @@ impl TextModel {
             + self.contexts.len() * 64
             + self.phrases.get_memory_usage()
             + self.literals.get_memory_usage()
+    }
+
+    /// Fills the empty `tokens` from `text`. The searches miss the CPU's cache, as do those of the new tokens in the
+    /// lexicon, so each kind is prefetched together.
+    fn find_tokens<'a>(&self, text: &'a [u8], tokens: &mut Tokens<'a>) {
+        let mut hashes = SmallVec::<[u32; 32]>::new();
+        for token in split_tokens(text) {
+            tokens.push((token, None));
+            hashes.push(self.tokens.compute_hash(token));
+        }
+        self.tokens.prefetch(hashes.iter().copied());
+        for ((token, symbol), &hash) in tokens.iter_mut().zip(&hashes) {
+            *symbol = self.tokens.find_hashed(token, hash);
+        }
+        if let Some(model) = &self.lexicon_model {
+            model.prefetch_words(
+                tokens.iter().filter(|(_, symbol)| symbol.is_none()).map(|(token, _)| *token),
+            );
+        }
     }
 
     /// Codes `token`, whose symbol is `known` unless it is new. The end of `scratch` is overwritten.
@@ -204,14 +243,12 @@ impl TextModel {
         if is_new {
             style.novelty += 1.0;
             let start = scratch.len();
-            if C::IS_TRAINER && !is_literal_sample(self.tokens.len()) {
-                scratch.extend_from_slice(token);
-            } else {
-                self.literals.code_word(coder, token, scratch)?;
-            }
+            let weight = self.code_new_token(coder, token, style, scratch)?;
             let symbol = self.add_token(&scratch[start..]);
             scratch.truncate(start);
-            self.frequencies.add(symbol, UNIT / 2);
+            self.informative_count +=
+                usize::from(weight.is_none() || style.context_mixer.dense_fraction() < MAX_DENSE_FRACTION);
+            self.frequencies.add(symbol, weight.unwrap_or(UNIT / 2));
             style.frequencies.add(symbol, UNIT / 2);
             for (successors, context) in self.successors.iter_mut().zip(contexts.into_iter().flatten()) {
                 successors[context].observe(symbol);
@@ -230,6 +267,32 @@ impl TextModel {
             None if style.novelty < MIN_NOVELTY => dense[1].code(coder, symbol, 1),
             None => style.frequency_mixer.code(coder, symbol, dense, [], None),
         })
+    }
+
+    /// Codes `token` as a word of the lexicon or as a literal, and appends it to `output`. Returns its weight in the lexicon.
+    fn code_new_token<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        token: &[u8],
+        style: &mut TextStyle,
+        output: &mut Vec<u8>,
+    ) -> Result<Option<u32>, DecodeError> {
+        if let Some(lexicon) = &self.lexicon {
+            let model = self.lexicon_model.get_or_insert_with(|| LexiconModel::new(lexicon));
+            let index = if C::IS_ENCODER { model.find_word(token) } else { None };
+            if style.is_in_lexicon.code(coder, index.is_some()) {
+                let (word, weight) = model.code_word(coder, index.unwrap_or(0))?;
+                output.extend_from_slice(word);
+                self.memory_usage += 16;
+                return Ok(Some(weight));
+            }
+        }
+        if C::IS_TRAINER && !is_literal_sample(self.tokens.len()) {
+            output.extend_from_slice(token);
+        } else {
+            self.literals.code_word(coder, token, output)?;
+        }
+        Ok(None)
     }
 
     fn add_token(&mut self, token: &[u8]) -> u32 {

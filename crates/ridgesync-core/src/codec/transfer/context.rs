@@ -1,8 +1,11 @@
 //! What both sides know when they code a slot.
 
+use std::sync::Arc;
+
 use super::base::{BaseBoards, ForwardingRecord};
 use super::items::{ItemIndex, ItemTable};
 use super::origins::OriginModel;
+use super::references::{ReferencedTask, ReferencedTasks};
 use super::stamps::StampModel;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
@@ -23,13 +26,15 @@ pub struct SharedState {
     pub stamps: StampModel,
     pub origins: OriginModel,
     pub items: ItemTable,
+    /// Their names and values are those of `values`.
+    pub references: Arc<ReferencedTasks>,
 }
 
 impl SharedState {
     /// Starts a transfer on `scope`.
     pub fn new(scope: &[BoardId], base: BaseBoards) -> Self {
-        let (values, stamps, origins, items) = Default::default();
-        Self { base, boards: BoardModel::new(scope), values, stamps, origins, items }
+        let (values, stamps, origins, items, references) = Default::default();
+        Self { base, boards: BoardModel::new(scope), values, stamps, origins, items, references }
     }
 
     /// An estimate of the bytes allocated, other than for the dictionary.
@@ -66,6 +71,7 @@ pub struct SlotContext<'a> {
     pub key: ItemKey<'a>,
     pub board: BoardIndex,
     pub board_id: BoardId,
+    pub task: Option<&'a ReferencedTask>,
     /// Below [`CLASS_COUNT`].
     pub class: usize,
     /// Below [`CHANGE_CLASS_COUNT`].

@@ -7,7 +7,8 @@ use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, SharedState, SlotContext};
 use super::items::{ItemHistory, KnownRegister};
-use super::stamps::{Bounds, StampModel, StampRole};
+use super::references::ReferencedFieldModel;
+use super::stamps::{Bounds, StampRole};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
@@ -71,6 +72,8 @@ pub struct FieldModel {
     /// By the expectation, and by whether the previous field met it.
     has_value: [[BitModel; 2]; 2],
     addresses: [AddressModel; 2],
+    /// By whether the slot has a key, and whether that has departed without compression.
+    references: [ReferencedFieldModel; 3],
     /// By whether the previous one was.
     is_value_in_base: [BitModel; 2],
     /// The fields of the last slot, ascending by name.
@@ -158,7 +161,7 @@ impl FieldModel {
                 coder,
                 (&explicit, &names),
                 (slot, item, winner, [is_inheriting, follows_record]),
-                &mut state.stamps,
+                state,
             )?;
         }
         self.add_base_fields(base, &mut state.values)?;
@@ -246,7 +249,7 @@ impl FieldModel {
             Option<Location>,
             [bool; 2],
         ),
-        stamps: &mut StampModel,
+        SharedState { stamps, values, .. }: &mut SharedState,
     ) -> Result<(), DecodeError> {
         coder.set_column(Column::FieldStamps);
         let inherited_count = self.fields.len();
@@ -257,6 +260,7 @@ impl FieldModel {
         let lower = previous_key.unwrap_or(Stamp::ZERO).max(slot.created);
         let is_written_here =
             slot.created == Stamp::ZERO || slot.is_created_here() || slot.arrival != Stamp::ZERO;
+        let reference_class = winner.map_or(0, |_| 1 + usize::from(!is_located && !slot.is_compressed));
         let pace_class = stamps.get_pace_class().saturating_sub(2).min(2);
         let (mut earlier, mut locality) = (SmallVec::<[(usize, Stamp); MAX_EARLIER_COUNT]>::new(), 0);
         for (index, &name) in names.iter().enumerate() {
@@ -265,11 +269,25 @@ impl FieldModel {
                 name as usize % NAME_CLASS_COUNT,
                 sources.get(index).map_or(Stamp::ZERO, |source| source.stamp),
             );
+            let referenced = slot.task.and_then(|task| {
+                let is_equal = |known| is_same_write(known, sources[index], values);
+                self.references[reference_class].code(coder, (task, name, key_stamp), is_equal)
+            });
             let model = &mut self.names[name_class];
             let is_created = &mut model.is_created[usize::from(slot.is_created_here())][pace_class];
             let is_same =
                 |&&(class, stamp): &&(usize, Stamp)| model.is_earlier[class].code(coder, source == stamp);
-            let stamp = if let Some(&(_, stamp)) = earlier.iter().find(is_same) {
+            let stamp = if let Some(KnownRegister { stamp, .. }) = referenced {
+                if stamp > lower
+                    && earlier.len() < MAX_EARLIER_COUNT
+                    && earlier.iter().all(|other| other.1 != stamp)
+                {
+                    self.write_count += usize::from(!is_located || stamp > key_stamp);
+                    stamps.observe_stamp(stamp);
+                    earlier.push((name_class, stamp));
+                }
+                stamp
+            } else if let Some(&(_, stamp)) = earlier.iter().find(is_same) {
                 stamp
             } else if created != Stamp::ZERO
                 && is_created[earlier.len().min(MAX_EARLIER_COUNT - 1)].code(coder, source == created)
@@ -311,7 +329,7 @@ impl FieldModel {
                 stamp
             };
             let field = CodedField::new(
-                KnownRegister { stamp, name, value: KnownRegister::NO_VALUE },
+                referenced.unwrap_or(KnownRegister { stamp, name, value: KnownRegister::NO_VALUE }),
                 Provenance::Explicit,
             );
             match self.fields[..inherited_count].iter_mut().find(|field| field.register.name == name) {

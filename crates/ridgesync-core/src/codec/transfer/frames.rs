@@ -3,22 +3,26 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::TransferContext;
 use super::base::BaseBoards;
 use super::context::SharedState;
 use super::keys::{KeyList, KeyModel};
 use super::pieces::{DifferencePiece, PieceSplitter, SlotPosition};
+use super::references::ReferencedTasks;
 use super::slots::SlotModel;
 use crate::codec::bulk::MAX_BULK_LENGTH;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::limits::{MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_PEAK_MEMORY};
+use crate::codec::lexicon::{Lexicon, code_lexicon};
+use crate::codec::limits::{MAX_FRAME_CONTENT, MAX_PEAK_MEMORY, MAX_TRANSFER_MEMORY};
 use crate::codec::models::boards::BoardIndex;
+use crate::codec::models::values::ValueModel;
 use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::shared::priming::code_priming;
 use crate::items::SlotDifference;
 use crate::varint::Reader;
-use crate::{BoardId, DecodeError, Stamp};
+use crate::{BoardId, DecodeError, Entry, Stamp};
 
 /// A segment has twice the bytes of slots that its frame should take when coded, within these bounds.
 const MIN_SEGMENT_LENGTH: usize = 256;
@@ -37,6 +41,9 @@ pub struct Source {
 pub struct TransferModel {
     state: SharedState,
     content: Box<ContentModel>,
+    /// The first frame takes both.
+    lexicons: Vec<Lexicon>,
+    references: Vec<Entry>,
     /// Where the next segment starts. `None` after the last one.
     position: Option<SlotPosition>,
     /// The index in the scope of the board at `position`, once the first frame has coded it.
@@ -57,14 +64,16 @@ struct ContentModel {
 }
 
 impl TransferModel {
-    /// Starts a transfer on `scope` at `start`.
-    pub fn new(scope: &[BoardId], start: &SlotPosition, dictionary: Dictionary) -> Self {
+    /// Starts a transfer.
+    pub fn new(context: &TransferContext, dictionary: Dictionary) -> Self {
         let (content, board_gaps, is_last_segment, has_room) = Default::default();
-        let state = SharedState::new(scope, BaseBoards::new(dictionary.into()));
+        let state = SharedState::new(&context.boards, BaseBoards::new(dictionary.into()));
         Self {
             state,
             content,
-            position: Some(start.clone()),
+            lexicons: context.lexicons.clone(),
+            references: context.references.clone(),
+            position: Some(context.start.clone()),
             board: None,
             board_gaps,
             is_last_segment,
@@ -150,7 +159,9 @@ impl TransferModel {
         let min_index = self.state.boards.scope().partition_point(|&board| board < start.board);
         self.code_next_board(coder, first_board, min_index, &start);
         if self.position.is_some() {
-            let SharedState { base, boards, values, .. } = &mut self.state;
+            let SharedState { base, boards, values, references, .. } = &mut self.state;
+            *values = ValueModel::new(code_lexicon(coder, &std::mem::take(&mut self.lexicons))?);
+            *references = ReferencedTasks::load(&std::mem::take(&mut self.references), values).into();
             base.unchanged_slots =
                 code_priming(coder, (&base.dictionary, boards.scope()), expected_length, values)?;
         }
@@ -210,7 +221,7 @@ impl TransferModel {
         let mut heads = std::mem::take(&mut key_list.heads);
         let mut order: Vec<usize> = (0..heads.len()).collect();
         order.sort_by_key(|&index| key_list.get_key(index));
-        let (empty, mut previous) = (SlotDifference::default(), None);
+        let (empty, mut previous, references) = (SlotDifference::default(), None, state.references.clone());
         for (source_index, &index) in order.iter().enumerate() {
             coder.check_input()?;
             let key = key_list.get_key(index);
@@ -220,7 +231,14 @@ impl TransferModel {
             let source = sources
                 .get(source_index)
                 .map_or((&empty, &[][..]), |source| (source, source_bytes[source_index]));
-            slots.code(coder, source, (key, std::mem::take(&mut heads[index]), board), state, output)?;
+            let task = references.find_index(key).map(|index| references.get_task(index));
+            slots.code(
+                coder,
+                source,
+                (key, std::mem::take(&mut heads[index]), board, task),
+                state,
+                output,
+            )?;
             if !C::IS_ENCODER
                 && (output.len() > MAX_BULK_LENGTH || state.get_memory_usage() > MAX_PEAK_MEMORY)
             {
@@ -238,10 +256,12 @@ impl TransferModel {
     fn limit_memory(&mut self) {
         let ContentModel { keys, slots, .. } = &*self.content;
         if self.state.get_memory_usage() + keys.get_memory_usage() + slots.get_memory_usage()
-            > MAX_LARGE_MODEL_MEMORY
+            > MAX_TRANSFER_MEMORY
         {
             let base = BaseBoards::new(self.state.base.dictionary.clone());
-            (self.state, self.content) = (SharedState::new(self.state.boards.scope(), base), Box::default());
+            let values = ValueModel::new(self.state.values.get_lexicon());
+            self.state = SharedState { values, ..SharedState::new(self.state.boards.scope(), base) };
+            *self.content = ContentModel::default();
         }
     }
 }

@@ -1,7 +1,7 @@
 //! The keys of a segment's slots.
 //!
 //! One bit tells for each item that an earlier board has announced, and for each of the receiver's slots, whether it
-//! has a slot in the segment. A further key is a *reference* to another board's slot, or a *literal*.
+//! has a slot in the segment. A further key is a *reference* to another board's slot or to an entry's task, or a *literal*.
 
 use std::ops::Range;
 
@@ -9,6 +9,7 @@ use super::base::{BaseSlot, ForwardingRecord, RecordPosition};
 use super::context::{SharedState, SlotHead};
 use super::ids::IdModel;
 use super::items::{Expectation, LIST_COUNT};
+use super::references::ReferencedTasks;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, code_tree, get_half_octave, get_width};
 use crate::codec::entropy::range_coder::Coder;
@@ -87,8 +88,8 @@ pub struct KeyModel {
     is_changed: [[[[BitModel; RANK_CLASS_COUNT]; 4]; SlotClass::ALL.len()]; ACTIVITY_COUNT],
     has_foreign_base: BitModel,
     has_record: BitModel,
-    /// Of references, of literals and of forwarding records.
-    counts: [[NumberModel; ACTIVITY_COUNT]; 3],
+    /// Of references, of literals, of forwarding records and of referenced tasks.
+    counts: [[NumberModel; ACTIVITY_COUNT]; 4],
     /// By whether the board is later than the current one, and whether the receiver has it.
     list_indices: [[[BitModel; 4]; 2]; 2],
     /// By the width of the list's remainder, and of the number of references so far.
@@ -140,13 +141,16 @@ impl KeyModel {
         self.code_expectations(coder, (sources, is_last, &mut is_coded), state, list)?;
         let activity = self.code_base_slots(coder, (sources, is_last, &mut is_coded), state, list)?;
 
-        let (mut references, mut records, mut literals) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut references, mut records, mut tasks, mut literals) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (source, _) in sources.iter().zip(is_coded).filter(|(_, is_coded)| !is_coded) {
             let key = source.change.key();
             if let Some(reference) = self.find_reference(key, state) {
                 references.push(reference);
             } else if let Some(record) = state.base.find_record(state.boards.scope(), key) {
                 records.push(record.clone());
+            } else if let Some(index) = state.references.find_index(key) {
+                tasks.push(index);
             } else {
                 literals.push((key, source.change.content.created));
             }
@@ -165,6 +169,7 @@ impl KeyModel {
                 SlotHead { record: Some(record), ..SlotHead::default() },
             )?;
         }
+        self.code_referenced_tasks(coder, (&tasks, activity), &state.references, list)?;
         coder.set_column(Column::NewIds);
         let literal_count = self.counts[1][activity].code_count(coder, literals.len());
         self.ids.start_segment(literal_count, std::mem::take(&mut self.is_first_segment) && is_last);
@@ -317,6 +322,24 @@ impl KeyModel {
         let id = state.boards.get_id(board);
         let slots = state.base.list_records((board, id));
         Ok(ForwardingRecord::new(id, &slots[coder.code_index(0, slots.len())?]))
+    }
+
+    /// Codes the keys of the `tasks` at `indices`.
+    fn code_referenced_tasks<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (indices, activity): (&[usize], usize),
+        tasks: &ReferencedTasks,
+        list: &mut KeyList,
+    ) -> Result<(), DecodeError> {
+        let count =
+            if tasks.len() == 0 { 0 } else { self.counts[3][activity].code_count(coder, indices.len()) };
+        for position in 0..count {
+            coder.check_input()?;
+            let index = coder.code_index(indices.get(position).copied().unwrap_or(0), tasks.len())?;
+            list.push::<C>(tasks.get_task(index).key(), SlotHead::default())?;
+        }
+        Ok(())
     }
 
     /// On an encoder, the slot on another board by which `key` can be named.

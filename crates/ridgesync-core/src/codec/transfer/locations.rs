@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext};
 use super::items::{ItemHistory, ItemTable, KnownLocation, OpenArrival};
+use super::references::ReferencedKeyModel;
 use super::stamps::{Bounds, StampRole};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, UnaryModel};
@@ -50,12 +51,13 @@ struct KeyModel {
     is_latest: [BitModel; 2],
 }
 
-/// Whether a key is one that an earlier slot has had. A repair writes the same keys on several boards, and a task that
+/// Whether a key is one that an earlier slot or a reference has had. A repair writes the same keys on several boards, and a task that
 /// returns to a board leaves the key of that move on both.
 #[derive(Default)]
 struct RepetitionModel {
     /// By whether an earlier candidate has been rejected, then by the candidate's `has_flag` and `is_own`.
     is_equal: [[[BitModel; 2]; 2]; 2],
+    references: ReferencedKeyModel,
 }
 
 /// How the earlier slots of `item` relate to `slot`. Below [`LINK_COUNT`].
@@ -122,6 +124,9 @@ impl LocationModel {
             if let Some(known) = repetitions.code(coder, (key, is_own), (slot, item, upper), &state.items) {
                 (key.board, key.stamp) = (Some(known.board), known.stamp);
                 item.open_arrival.take_if(|arrival| state.boards.get_id(arrival.board) == known.board);
+                if slot.task.is_some() && !is_own {
+                    state.stamps.observe_stamp(key.stamp);
+                }
                 if !is_own && let Ok(index) = state.boards.scope().binary_search(&known.board) {
                     self.destinations.push((index as BoardIndex, key.stamp));
                 }
@@ -173,18 +178,24 @@ impl RepetitionModel {
         (slot, item, upper): (&SlotContext<'_>, &ItemHistory, Option<Stamp>),
         items: &ItemTable,
     ) -> Option<KnownLocation> {
-        let is_candidate = |known: &&KnownLocation| {
+        let is_candidate = |known: &KnownLocation| {
             (known.board == slot.board_id) == is_own
                 && upper.is_none_or(|upper| known.stamp < upper)
                 && known.stamp != slot.arrival
                 && item.open_arrival.is_none_or(|arrival| !arrival.is_exact || arrival.stamp != known.stamp)
         };
-        let candidates = items.get_locations(&item.locations).iter().rev().filter(is_candidate);
-        candidates.enumerate().find_map(|(index, &known)| {
+        let (earlier, source) = (items.get_locations(&item.locations), (key.board, key.stamp));
+        let candidates = earlier.iter().rev().filter(|known| is_candidate(known));
+        let found = candidates.enumerate().find_map(|(index, &known)| {
             let model =
                 &mut self.is_equal[index.min(1)][usize::from(known.has_flag)][usize::from(known.is_own)];
-            model.code(coder, (key.board, key.stamp) == (Some(known.board), known.stamp)).then_some(known)
-        })
+            model.code(coder, source == (Some(known.board), known.stamp)).then_some(known)
+        });
+        let is_new = |known: &KnownLocation| {
+            is_candidate(known)
+                && earlier.iter().all(|other| (other.board, other.stamp) != (known.board, known.stamp))
+        };
+        found.or_else(|| self.references.code(coder, source, (slot.task?, slot.board_id), is_new))
     }
 }
 

@@ -1,8 +1,8 @@
 //! A state transfer: a difference in frames, ascending by board and item id. The models persist from frame to frame.
 //!
 //! `frames` divides it into segments. `keys` names the slots of a segment, with `ids` and `origins` for new items.
-//! `slots` codes each of them with `locations`, `fields` and `counters`, from the receiver's copy of the item (`base`)
-//! and its slots on earlier boards (`items`).
+//! `slots` codes each of them with `locations`, `fields` and `counters`, from the receiver's copy of the item (`base`),
+//! its slots on earlier boards (`items`) and entries that both sides have (`references`).
 
 mod base;
 mod context;
@@ -13,8 +13,10 @@ mod ids;
 mod items;
 mod keys;
 mod locations;
+mod move_states;
 mod origins;
 mod pieces;
+mod references;
 mod slots;
 mod stamps;
 mod times;
@@ -28,6 +30,7 @@ pub use self::pieces::{
 use super::columns::ColumnBits;
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
+use super::lexicon::Lexicon;
 use super::shared::dictionary::Dictionary;
 use crate::items::{BoardMap, find_wall_s};
 use crate::{BoardId, DecodeError, Entry, Stamp};
@@ -44,13 +47,17 @@ pub struct TransferContext {
     pub dictionary_boards: Vec<BoardId>,
     /// The slots below it are not sent.
     pub start: SlotPosition,
+    /// Entries that both sides have, in the same order, whose tasks the difference probably changes.
+    pub references: Vec<Entry>,
+    /// See [`StreamContext::lexicons`](super::StreamContext::lexicons).
+    pub lexicons: Vec<Lexicon>,
 }
 
 impl TransferContext {
     fn create_model(&self, boards: &BoardMap, later_entries: &[Entry]) -> Box<TransferModel> {
         let select_board = |board: &BoardId| Some((*board, boards.get(board)?.clone()));
         let boards = self.dictionary_boards.iter().filter_map(select_board).collect();
-        Box::new(TransferModel::new(&self.boards, &self.start, Dictionary::new(boards, [later_entries, &[]])))
+        Box::new(TransferModel::new(self, Dictionary::new(boards, [later_entries, &[]])))
     }
 }
 

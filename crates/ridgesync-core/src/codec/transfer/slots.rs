@@ -7,6 +7,8 @@ use super::counters::CounterModel;
 use super::fields::{FieldModel, OUTCOME_COUNT, Outcome};
 use super::items::{Expectation, ItemHistory, OpenArrival};
 use super::locations::{LINK_COUNT, LocationModel, classify_link};
+use super::move_states::MoveStateModel;
+use super::references::ReferencedTask;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, SignedModel, UnaryModel, code_tree};
 use crate::codec::entropy::range_coder::Coder;
@@ -23,8 +25,8 @@ use crate::{DecodeError, Stamp};
 pub struct SlotModel {
     is_raw: BitModel,
     has_created: [[[BitModel; CHANGE_CLASS_COUNT]; LINK_COUNT]; CLASS_COUNT],
-    /// Whether the create stamp is that of an earlier slot, and else that of the receiver's copy.
-    is_created_known: [BitModel; 2],
+    /// Whether the create stamp is that of an earlier slot, else that of the references, and else that of the receiver's copy.
+    is_created_known: [BitModel; 3],
     /// Whether the incarnation is 0, and else whether it is the create stamp.
     is_incarnation_known: [BitModel; 2],
     locations: LocationModel,
@@ -33,13 +35,15 @@ pub struct SlotModel {
     is_compressed: [[[BitModel; 2]; LINK_COUNT]; 3],
     fields: FieldModel,
     counters: CounterModel,
+    move_states: MoveStateModel,
     /// By whether the slot has a create stamp, by the pace of the item, and by the slices that the slot shows traces of. The
     /// last class is for compressed slots.
     slice_counts: [[[[UnaryModel<4>; 7]; 3]; 2]; OUTCOME_COUNT],
-    has_errors: [[BitModel; 2]; CLASS_COUNT],
+    /// By whether a key is settled, and whether the task is referenced.
+    has_errors: [[[[BitModel; 2]; 2]; OUTCOME_COUNT]; CLASS_COUNT],
     errors: [SignedModel; 3],
-    /// By whether the slot has a create stamp, and whether it has a settled key.
-    flags: [[[[[BitModel; 8]; 2]; 2]; OUTCOME_COUNT]; CLASS_COUNT],
+    /// By whether the slot has a create stamp, and by whether it has a settled key or else a referenced task.
+    flags: [[[[[BitModel; 8]; 3]; 2]; OUTCOME_COUNT]; CLASS_COUNT],
 }
 
 impl SlotModel {
@@ -53,7 +57,7 @@ impl SlotModel {
         &mut self,
         coder: &mut C,
         (source, bytes): (&SlotDifference<'_>, &[u8]),
-        (key, head, board): (ItemKey<'_>, SlotHead, BoardIndex),
+        (key, head, board, task): (ItemKey<'_>, SlotHead, BoardIndex, Option<&ReferencedTask>),
         state: &mut SharedState,
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
@@ -77,6 +81,7 @@ impl SlotModel {
             key,
             board,
             board_id,
+            task,
             class,
             change_class,
             arrival,
@@ -135,11 +140,9 @@ impl SlotModel {
             (&keys, outcome),
             &mut result,
         );
-        let (mut source_move_state, mut move_state) = (Vec::new(), Vec::new());
-        if has_move_state {
-            change.write_move_state(&mut source_move_state);
-            coder.code_raw_bytes(&source_move_state, &mut move_state)?;
-        }
+        let move_state = has_move_state
+            .then(|| self.move_states.code(coder, change.get_move_state(), (&slot, &keys), state))
+            .transpose()?;
         self.record_item((&slot, item, keys.first().copied()), (head.item, foreign_board), state);
         if !C::IS_ENCODER {
             let data = &mut result.change;
@@ -147,9 +150,7 @@ impl SlotModel {
             keys.into_iter().for_each(|key| data.push_stored_key(key));
             (data.id, data.birth, data.incarnation) = (key.id, key.birth, incarnation);
             (data.content.created, data.is_compressed) = (slot.created, slot.is_compressed);
-            if has_move_state {
-                data.read_move_state(&mut Reader::new(&move_state))?;
-            }
+            move_state.into_iter().for_each(|move_state| data.set_move_state(move_state));
             self.fields
                 .list_registers(base.as_ref(), &state.values)
                 .for_each(|register| data.content.push(register));
@@ -176,9 +177,13 @@ impl SlotModel {
         SharedState { origins, stamps, .. }: &mut SharedState,
     ) -> Result<Stamp, DecodeError> {
         coder.set_column(Column::CreateStamps);
-        let [is_in_item, is_in_base] = &mut self.is_created_known;
+        let [is_in_item, is_in_references, is_in_base] = &mut self.is_created_known;
         if item.created != Stamp::ZERO && is_in_item.code(coder, created == item.created) {
             return Ok(item.created);
+        }
+        let referenced = slot.task.map(|task| task.created).filter(|stamp| *stamp != Stamp::ZERO);
+        if let Some(stamp) = referenced.filter(|stamp| is_in_references.code(coder, created == *stamp)) {
+            return Ok(stamp);
         }
         if let Some(base) = base.filter(|base| is_in_base.code(coder, base.created == Some(created))) {
             return base
@@ -233,7 +238,10 @@ impl SlotModel {
         ];
         let Tallies { task_balance, supply_balance, .. } = source.change.tallies;
         let source_numbers = [source.base_count as i64, task_balance, supply_balance];
-        if self.has_errors[slot.class][has_settled_key].code(coder, numbers != source_numbers) {
+        let is_referenced = usize::from(slot.task.is_some());
+        if self.has_errors[slot.class][outcome as usize][has_settled_key][is_referenced]
+            .code(coder, numbers != source_numbers)
+        {
             for ((number, source), model) in numbers.iter_mut().zip(source_numbers).zip(&mut self.errors) {
                 *number = model.code_relative(coder, source as u64, *number as u64) as i64;
             }
@@ -250,7 +258,8 @@ impl SlotModel {
         let flags = flags.into_iter().fold(0, |bits, flag| bits << 1 | u32::from(flag));
         let flags = code_tree(
             coder,
-            &mut self.flags[slot.class][outcome as usize][has_created][has_settled_key],
+            &mut self.flags[slot.class][outcome as usize][has_created]
+                [(2 * has_settled_key).max(is_referenced)],
             flags,
             3,
         );

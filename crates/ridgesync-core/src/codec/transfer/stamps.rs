@@ -88,6 +88,14 @@ impl StampModel {
         self.near_history = BitModel::default();
     }
 
+    /// Notes that `stamp`, which was coded otherwise, is that of an entry on the current board.
+    pub fn observe_stamp(&mut self, stamp: Stamp) {
+        let list = &mut self.lists[0];
+        if let (Err(index), ..MAX_LIST_LENGTH) = (list.binary_search(&stamp), list.len()) {
+            list.insert(index, stamp);
+        }
+    }
+
     /// How often the items of the current board change, as a class of [`BitModel`].
     #[inline]
     pub fn get_pace_class(&self) -> usize {

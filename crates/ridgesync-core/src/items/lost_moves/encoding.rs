@@ -16,6 +16,17 @@ const HAS_OWN_MOVE: u8 = 1;
 const IS_MARKED: u8 = 2;
 const HAS_UNDECIDED_MOVES: u8 = 4;
 
+/// The move state of a slot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct MoveState {
+    /// The stamp up to which moves are undecided.
+    pub undecided_through: Option<Stamp>,
+    /// The stamp of the last move to the slot's board, if it has lost.
+    pub lost_move: Option<Stamp>,
+    /// The rank of the winner under which that move is marked.
+    pub marked_under: Option<(Stamp, Option<BoardId>)>,
+}
+
 impl SlotData<'_> {
     /// Appends the location map and `lost_moves` of this slot on `board`.
     #[inline]
@@ -98,38 +109,56 @@ impl SlotData<'_> {
         if self.lost_moves.is_implied { self.find_marked_move(board) } else { self.lost_moves.own_move }
     }
 
-    /// Appends the move state.
-    pub(crate) fn write_move_state(&self, output: &mut Vec<u8>) {
-        let (LostMoves { own_move, undecided_through, .. }, base) = (&self.lost_moves, self.content.created);
-        let winner = own_move.and_then(|lost| lost.marked_under);
-        let undecided = Some(*undecided_through).filter(|stamp| *stamp != Stamp::ZERO);
+    /// The move state, unless it is implied.
+    pub(crate) fn get_move_state(&self) -> MoveState {
+        let LostMoves { own_move, undecided_through, .. } = self.lost_moves;
+        MoveState {
+            undecided_through: Some(undecided_through).filter(|stamp| *stamp != Stamp::ZERO),
+            lost_move: own_move.map(|lost| lost.stamp),
+            marked_under: own_move.and_then(|lost| lost.marked_under),
+        }
+    }
+
+    /// Sets a move state that is not implied.
+    pub(crate) fn set_move_state(
+        &mut self,
+        MoveState { undecided_through, lost_move, marked_under }: MoveState,
+    ) {
+        self.lost_moves.is_implied = false;
+        self.lost_moves.undecided_through = undecided_through.unwrap_or_default();
+        self.lost_moves.own_move = lost_move.map(|stamp| LostMove { stamp, marked_under });
+    }
+
+    fn write_move_state(&self, output: &mut Vec<u8>) {
+        let (MoveState { undecided_through, lost_move, marked_under }, base) =
+            (self.get_move_state(), self.content.created);
         output.push(
-            own_move.map_or(0, |_| HAS_OWN_MOVE)
-                | winner.map_or(0, |_| IS_MARKED)
-                | undecided.map_or(0, |_| HAS_UNDECIDED_MOVES),
+            lost_move.map_or(0, |_| HAS_OWN_MOVE)
+                | marked_under.map_or(0, |_| IS_MARKED)
+                | undecided_through.map_or(0, |_| HAS_UNDECIDED_MOVES),
         );
-        for stamp in [undecided, own_move.map(|lost| lost.stamp)].into_iter().flatten() {
+        for stamp in [undecided_through, lost_move].into_iter().flatten() {
             write_stamp(output, stamp, base);
         }
-        if let Some((stamp, board)) = winner {
+        if let Some((stamp, board)) = marked_under {
             Location::new(board, stamp).write(base, output);
         }
     }
 
     /// Reads what [`SlotData::write_move_state`] wrote. The slot must have its create stamp.
     #[cold]
-    pub(crate) fn read_move_state(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
-        let (flags, base) = (reader.read_byte()?, self.content.created);
-        self.lost_moves.is_implied = false;
+    fn read_move_state(&mut self, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+        let (flags, base, mut state) = (reader.read_byte()?, self.content.created, MoveState::default());
         if flags & HAS_UNDECIDED_MOVES != 0 {
-            self.lost_moves.undecided_through = read_stamp(reader, base)?;
+            state.undecided_through = Some(read_stamp(reader, base)?);
         }
         if flags & HAS_OWN_MOVE != 0 {
-            let stamp = read_stamp(reader, base)?;
-            let marked_under =
-                if flags & IS_MARKED == 0 { None } else { Some(Location::read(base, reader)?.rank()) };
-            self.lost_moves.own_move = Some(LostMove { stamp, marked_under });
+            state.lost_move = Some(read_stamp(reader, base)?);
+            if flags & IS_MARKED != 0 {
+                state.marked_under = Some(Location::read(base, reader)?.rank());
+            }
         }
+        self.set_move_state(state);
         Ok(())
     }
 

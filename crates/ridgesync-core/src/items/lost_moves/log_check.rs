@@ -11,6 +11,7 @@ use super::Verdict;
 use crate::causality::Ancestry;
 use crate::items::{
     Birth, BoardMap, Content, Effect, ItemKey, Location, OperationFacts, SliceOperation, Slot, SlotData,
+    SlotFilter,
 };
 use crate::store::StoreError;
 use crate::{BoardId, Dot, Stamp};
@@ -75,7 +76,9 @@ impl LoggedMoves {
     /// Reads only the tasks of which one of `boards` has undecided moves.
     pub fn for_undecided_tasks(boards: &BoardMap) -> Self {
         let undecided = boards.iter().flat_map(|(&board, state)| {
-            state.slots().filter(move |slot| slot.get_undecided_stamp(board) != Stamp::ZERO)
+            state
+                .select_slots(SlotFilter::Conflicting)
+                .filter(move |slot| slot.get_undecided_stamp(board) != Stamp::ZERO)
         });
         let selected = undecided.map(|slot| (slot.id_bytes().to_vec(), slot.key().birth));
         Self { selected: Some(selected.collect()), ..Self::default() }

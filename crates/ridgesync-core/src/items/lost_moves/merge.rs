@@ -20,7 +20,9 @@ impl SliceOperation<'_> {
     pub fn is_move_to(&self, board: BoardId) -> bool {
         match self.effect {
             Effect::MoveIn { .. } => true,
-            Effect::Create { .. } => self.birth.board().is_some_and(|first| first != board),
+            Effect::Create { .. } => {
+                self.birth.board().is_some_and(|first| first != board) && !self.is_substitute_create()
+            }
             _ => false,
         }
     }

@@ -14,6 +14,7 @@ mod log_check;
 mod merge;
 mod verdicts;
 
+pub(crate) use encoding::MoveState;
 pub use listing::list_current_conflicts;
 pub(crate) use log_check::LoggedMoves;
 

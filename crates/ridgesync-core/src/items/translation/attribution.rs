@@ -31,6 +31,8 @@ pub(super) struct Attribution<'a, 'p, 's> {
     pub past: CausalPast<'p, 's>,
     /// Whether a create of the id can be written off.
     may_lack_create: bool,
+    /// The births that an operation of the next entry without a former birth cannot have, each with the board of that operation.
+    pub excluded_births: Vec<(BoardId, Birth)>,
     items: BTreeMap<ItemId, TaskHistory<'a>>,
     /// The events of each board, in a causal order.
     events: HashMap<BoardId, Vec<BoardEvent>>,
@@ -63,8 +65,8 @@ enum EventKind {
 
 impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
     pub fn new(past: CausalPast<'p, 's>, may_lack_create: bool) -> Self {
-        let (items, events, version_owners) = Default::default();
-        Self { past, may_lack_create, items, events, version_owners }
+        let (excluded_births, items, events, version_owners) = Default::default();
+        Self { past, may_lack_create, excluded_births, items, events, version_owners }
     }
 
     /// Adds the translated `operations` of the next entry.
@@ -129,10 +131,13 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         content: Option<&Content<'a>>,
     ) -> ItemId {
         let is_on_task = marker_name.is_some() || content.is_some() || operation.effect.is_delete();
-        let has_kind = |event: &&BoardEvent| {
-            event.item.0 != Birth::Unknown || (!is_on_task && event.incarnation == operation.incarnation)
+        let is_allowed =
+            |item: ItemId| marker_name.is_some() || !self.excluded_births.contains(&(board, item.0));
+        let is_candidate = |event: &&BoardEvent| {
+            (event.item.0 != Birth::Unknown || (!is_on_task && event.incarnation == operation.incarnation))
+                && is_allowed(event.item)
         };
-        let arrivals = self.list_events(board).filter(has_kind).filter(|event| event.brings_values());
+        let arrivals = self.list_events(board).filter(is_candidate).filter(|event| event.brings_values());
         // An operation of this release also names the arrival that its author saw.
         let is_named = |event: &&BoardEvent| match (marker_name, operation.facts) {
             (Some(name), _) => self.items[&event.item].has_field(name, &self.past),
@@ -141,10 +146,15 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         let is_located = |event: &&BoardEvent| self.items[&event.item].is_located(board, &self.past);
         let slot = (board, operation.incarnation);
         let item = (self.select_item(arrivals.clone().filter(is_named), slot))
-            .or_else(|| self.select_item(self.list_occupants(board).filter(has_kind), slot))
+            .or_else(|| self.select_item(self.list_occupants(board).filter(is_candidate), slot))
             .or_else(|| self.select_item(arrivals.clone().filter(is_located), slot))
             .or_else(|| self.select_item(arrivals.clone(), slot));
-        let own_item = (Birth::from_released_create(board, operation.incarnation), board);
+        let arrival_stamp =
+            operation.facts.map(|facts| facts.ended_move).filter(|stamp| *stamp != Stamp::ZERO);
+        let create_item = |incarnation| (Birth::from_released_create(board, incarnation), board);
+        let own_item = Some(create_item(operation.incarnation))
+            .filter(|item| is_allowed(*item))
+            .unwrap_or_else(|| create_item(arrival_stamp.unwrap_or(self.past.head.0)));
         match (item, content) {
             // A correction of release 0.5 left the other task's create stamp, and its stamps on equal values.
             (Some(item), Some(content))
@@ -162,13 +172,13 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
                 }
                 // The task's arrival can be written off, and its create too.
                 let has_create = self.items.values().any(|history| history.has_create(content.created));
-                self.find_only_task(operation, Some(content)).unwrap_or(if has_create {
+                self.find_only_task(operation, Some(content), is_allowed).unwrap_or(if has_create {
                     item
                 } else {
                     own_item
                 })
             }
-            _ => item.or_else(|| self.find_only_task(operation, content)).unwrap_or(own_item),
+            _ => item.or_else(|| self.find_only_task(operation, content, is_allowed)).unwrap_or(own_item),
         }
     }
 
@@ -322,16 +332,19 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
         arrivals.max_by_key(rank_arrival).map(|event| event.item)
     }
 
-    /// After the write-off of an arrival: the only task that `content` fits, or without that the only task with the id.
+    /// After the write-off of an arrival: of the tasks that satisfy `is_allowed`, the only one that `content` fits, or without
+    /// that the only one.
     fn find_only_task(
         &self,
         operation: &SliceOperation<'_>,
         content: Option<&Content<'a>>,
+        is_allowed: impl Fn(ItemId) -> bool,
     ) -> Option<ItemId> {
         // This release gives a task that has never moved its birth at once, so its untranslated operation follows a move.
         let may_follow_create = self.may_lack_create && operation.facts.is_none();
         let mut tasks = self.list_tasks().filter(|(item, history)| {
-            history.find_created(&self.past).seconds() > 0
+            is_allowed(*item)
+                && history.find_created(&self.past).seconds() > 0
                 && content.map_or(!may_follow_create, |content| self.fits_content(*item, content))
         });
         tasks.next().filter(|_| tasks.next().is_none()).map(|(item, _)| item)

@@ -1,46 +1,124 @@
-//! Tells which translations a reissue has outdated.
+//! Selects one task for each operation that devices can have translated differently, because it follows a write-off.
 //!
 //! While a create or a move is written off, the operations that follow it can go to a namesake of their task, or make an item of
 //! their own. Its reissue is a *late arrival*, and so is each move that goes to another task because of one. Logs can then
 //! have either translation of an entry, so boards apply a [`Redirection`](crate::duplicates::Redirection).
+//!
+//! No log has the untranslated operation, or another log's translation. So each device publishes its own [`Verdict`], and
+//! redirects the operation in its log to the task of the greatest one.
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
+
 use super::attribution::{Attribution, ItemId, Operations};
+use super::phantoms::identify_phantoms;
 use super::task_history::{CausalPast, EntryId};
 use crate::causality::Ancestry;
 use crate::items::orphans::SUBSTITUTE_CREATE_STAMP;
 use crate::items::{Birth, Effect, SliceOperation, parse_slice};
 use crate::store::StoreError;
-use crate::{BoardId, DotSet, Entry, EntryRef, Stamp};
+use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
 
-/// The operations of one entry on one key, which belong to the item with another birth.
+/// The operations of one entry on one key, and their item. That can be the one which they name.
 pub(crate) struct Reattribution<'a> {
     pub entry: EntryRef<'a>,
     pub operations: Operations<'a>,
-    pub birth: Birth,
-    /// How many late arrivals are in the causal past. A device that knows more of them has the better answer.
-    pub arrival_count: u32,
+    pub verdict: Verdict,
+    /// Whether they name another task that has values of its own, which a move among them has copied.
+    pub has_foreign_values: bool,
 }
 
+/// One device's attribution of an operation. The greatest counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Verdict {
+    pub evidence: Evidence,
+    pub birth: Birth,
+}
+
+/// The rank of a [`Verdict`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Evidence {
+    /// How many late arrivals are in the causal past. A device that knows more of them has the better answer.
+    arrival_count: u32,
+    basis: Basis,
+}
+
+/// What the causal past has of the task on the operation's board. The less the surviving entries explain a translation, the more
+/// likely its device had the written-off ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Basis {
+    /// No task has been on the board, so the operation makes an item of its own.
+    LastResort,
+    Located,
+    Departed,
+    /// It is an item of its own beside a namesake, or its create on the board is written off.
+    Uncreated,
+    /// The log has no arrival of the task, but a device without one can have selected it.
+    Inferred,
+    /// The log has no earlier operation on the task, so only a written-off entry can have named it.
+    WrittenOff,
+    /// A second attribution has selected the task, which has a late arrival or is that of a phantom.
+    Reattributed,
+    /// The translation itself has selected a task with a late arrival.
+    LateArrival,
+}
+
+/// The greatest published verdict on the operation on one id that an entry has on a board. That of a move is on its source.
+pub(crate) type Verdicts = BTreeMap<(Dot, BoardId), Verdict>;
+
 /// The reattributions of the operations on `id`. `entries` have all of those, translated and ascending by stamp and dot.
+/// The cut `unaffected` has the entries that follow no write-off.
 pub(crate) fn find_reattributions<'a>(
     id: &[u8],
     entries: &'a [Entry],
-    reissues: &DotSet,
+    (reissues, unaffected): (&DotSet, &DotSet),
+    published: &Verdicts,
     ancestry: &mut Ancestry<'_>,
 ) -> Result<Vec<Reattribution<'a>>, StoreError> {
     let attribution = Attribution::new(CausalPast::new(ancestry), true);
     let mut search = Search { attribution, late_arrivals: Vec::new(), reattributed: Vec::new() };
-    let mut reattributions = Vec::new();
+    let (phantoms, mut reattributions) = (identify_phantoms(id, entries), Vec::new());
     for entry in entries.iter().map(Entry::as_ref) {
         let (head, mut recorded) = ((entry.stamp, entry.dot), Operations::new());
         search.attribution.past.head = head;
         let groups = group_by_birth(entry, id);
+        let subjects = Vec::from_iter(
+            groups.values().filter_map(find_subject).map(|(board, other)| (board, other.birth)),
+        );
+        let own_verdicts = BTreeMap::from_iter(groups.iter().map(|(&source, operations)| {
+            search.attribution.excluded_births =
+                subjects.iter().copied().filter(|(_, birth)| *birth != source).collect();
+            let rank = || {
+                search.rank_translation(find_subject(operations).filter(|_| !unaffected.contains(entry.dot))?)
+            };
+            let own = (search.reattribute_operations(operations))
+                .or_else(|| phantoms.get(&source).map(|birth| search.build_reattribution(*birth)));
+            (source, own.or_else(rank))
+        }));
         for (&source, operations) in &groups {
+            let (subject, own) = (find_subject(operations), own_verdicts[&source]);
+            // Of several operations on one board, the verdicts are on that which the surviving entries explain least.
+            let verdict_board = subject.map(|(board, _)| board).filter(|board| {
+                let mut others = subjects.iter().filter(|(other, birth)| other == board && *birth != source);
+                others.all(|(_, birth)| own_verdicts[birth] < own)
+            });
+            let own = own.filter(|own| verdict_board.is_some() || own.birth != source);
+            let other = verdict_board.and_then(|board| published.get(&(entry.dot, board)).copied());
             // A slice has one operation for each key.
-            let found = search.find_item(operations).filter(|(item, _)| !groups.contains_key(&item.0));
-            let birth = found.map_or(source, |(item, _)| item.0);
+            let verdict =
+                own.max(other).filter(|best| best.birth == source || !groups.contains_key(&best.birth));
+            let birth = verdict.map_or(source, |verdict| verdict.birth);
+            let found = (birth != source).then(|| (birth, birth.board().unwrap_or(operations[0].0)));
+            let get_history = |origin| search.attribution.get_history((source, origin));
+            let has_foreign_values = found.is_some()
+                && subject.is_some()
+                && source.board().and_then(get_history).is_some()
+                && operations.iter().any(|(_, other)| other.is_arrival());
+            // The verdict of another device stands for an arrival that this log can lack.
+            if let (Some(item), Some(board)) = (found.filter(|_| other > own), verdict_board) {
+                search.late_arrivals.push(LateArrival { entry: head, board, item, is_create: false });
+            }
             for (board, operation) in
                 operations.iter().filter(|(_, other)| found.is_none() || !other.is_substitute_create())
             {
@@ -48,14 +126,14 @@ pub(crate) fn find_reattributions<'a>(
                     let (item, is_create) = ((birth, birth.board().unwrap_or(*board)), operation.is_create());
                     search.late_arrivals.push(LateArrival { entry: head, board: *board, item, is_create });
                 }
-                search.reattributed.extend(found.map(|(item, _)| (head, (*board, source), item)));
+                search.reattributed.extend(found.map(|item| (head, (*board, source), item)));
                 recorded.push((*board, SliceOperation { birth, ..operation.clone() }));
             }
-            reattributions.extend(found.map(|(_, arrival_count)| Reattribution {
+            reattributions.extend(verdict.map(|verdict| Reattribution {
                 entry,
                 operations: operations.clone(),
-                birth,
-                arrival_count,
+                verdict,
+                has_foreign_values,
             }));
         }
         search.attribution.record_entry(&recorded);
@@ -75,6 +153,12 @@ fn group_by_birth<'a>(entry: EntryRef<'a>, id: &[u8]) -> BTreeMap<Birth, Operati
     groups
 }
 
+/// The edit, the delete or the departure among the `operations` of a client, with its board.
+fn find_subject<'o, 'a>(operations: &'o Operations<'a>) -> Option<(BoardId, &'o SliceOperation<'a>)> {
+    let subject = operations.iter().find(|(_, other)| other.is_subject());
+    subject.filter(|(_, other)| other.birth.is_translated()).map(|(board, other)| (*board, other))
+}
+
 struct LateArrival {
     entry: EntryId,
     board: BoardId,
@@ -91,10 +175,42 @@ struct Search<'a, 'p, 's> {
 }
 
 impl<'a> Search<'a, '_, '_> {
-    /// The item of `operations`, which have one birth, if that is another. Also returns [`Reattribution::arrival_count`].
-    fn find_item(&self, operations: &Operations<'a>) -> Option<(ItemId, u32)> {
-        let past = &self.attribution.past;
-        let late = Vec::from_iter(self.late_arrivals.iter().filter(|late| past.contains(late.entry)));
+    fn list_late_arrivals(&self) -> Vec<&LateArrival> {
+        self.late_arrivals.iter().filter(|late| self.attribution.past.contains(late.entry)).collect()
+    }
+
+    /// The verdict for the birth that this log gives `operation` on `board`, if another log can have a different one.
+    fn rank_translation(&self, (board, operation): (BoardId, &SliceOperation<'a>)) -> Option<Verdict> {
+        let (attribution, past, birth) = (&self.attribution, &self.attribution.past, operation.birth);
+        let item = (birth, birth.board()?);
+        // A placeholder has no dependencies, so the causal past can lack an arrival that the author saw.
+        let has_arrival = attribution.list_events(board).any(|event| event.item == item);
+        let has_namesake = attribution.list_events(board).any(|event| event.item != item);
+        // Without a namesake, every device selects the task that has arrived.
+        if has_arrival && !(has_namesake && operation.may_be_misattributed()) {
+            return None;
+        }
+        if !has_arrival && !has_namesake && item.1 == board {
+            return Some(Verdict {
+                evidence: Evidence { arrival_count: 0, basis: Basis::LastResort },
+                birth,
+            });
+        }
+        let late = self.list_late_arrivals();
+        let basis = match attribution.get_history(item) {
+            _ if late.iter().any(|late| (late.board, late.item) == (board, item)) => Basis::LateArrival,
+            None if item.1 != board => Basis::WrittenOff,
+            Some(history) if has_arrival && history.is_located(board, past) => Basis::Located,
+            _ if has_arrival => Basis::Departed,
+            _ if item.1 == board => Basis::Uncreated,
+            _ => Basis::Inferred,
+        };
+        Some(Verdict { evidence: Evidence { arrival_count: late.len() as u32, basis }, birth })
+    }
+
+    /// The verdict on `operations`, which have one birth, if late arrivals give them another.
+    fn reattribute_operations(&self, operations: &Operations<'a>) -> Option<Verdict> {
+        let late = self.list_late_arrivals();
         let birth = operations[0].1.birth;
         let source = (birth, birth.board().filter(|_| !late.is_empty())?);
         let is_from_client =
@@ -116,7 +232,12 @@ impl<'a> Search<'a, '_, '_> {
                 .then(|| self.find_reattributed(|(_, other)| other == birth).or_else(identify))?
                 .filter(|item| late.iter().any(|late| late.item == *item))
         }?;
-        (item != source).then_some((item, late.len() as u32))
+        (item != source).then(|| self.build_reattribution(item.0))
+    }
+
+    fn build_reattribution(&self, birth: Birth) -> Verdict {
+        let arrival_count = self.list_late_arrivals().len() as u32;
+        Verdict { evidence: Evidence { arrival_count, basis: Basis::Reattributed }, birth }
     }
 
     /// The item of the last reattributed operation in the causal past whose board and birth satisfy `predicate`.
@@ -178,15 +299,20 @@ impl SliceOperation<'_> {
             }
     }
 
+    /// Whether it is a client's edit, delete or departure.
+    pub(super) fn is_subject(&self) -> bool {
+        !(self.is_arrival() || self.effect.is_maintenance())
+    }
+
     fn is_create(&self) -> bool {
         matches!(self.effect, Effect::Create { .. })
     }
 
-    fn is_arrival(&self) -> bool {
+    pub(crate) fn is_arrival(&self) -> bool {
         self.is_create() || matches!(self.effect, Effect::MoveIn { .. })
     }
 
-    fn is_substitute_create(&self) -> bool {
+    pub(in crate::items) fn is_substitute_create(&self) -> bool {
         self.is_create() && self.time.is_some_and(|time| time.stamp == SUBSTITUTE_CREATE_STAMP)
     }
 }

@@ -12,17 +12,18 @@ mod former_births;
 mod late_arrivals;
 mod namesakes;
 mod origins;
+mod phantoms;
 mod provisional;
 mod task_history;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 
-pub(crate) use self::late_arrivals::{Reattribution, find_reattributions};
+pub(crate) use self::late_arrivals::{Evidence, Reattribution, Verdict, Verdicts, find_reattributions};
 use self::namesakes::translate_namesakes;
 use self::origins::{Origins, hash_id};
-pub use self::provisional::{ProvisionalSlots, Relabeling};
+pub use self::provisional::{OperationFilter, ProvisionalSlots, Relabeling};
 use super::reserved_names::is_identity_marker;
 use super::{Birth, BoardMap, Effect, SliceOperation, parse_slice};
 use crate::causality::Ancestry;
@@ -43,6 +44,31 @@ type SharedOperations = HashMap<Dot, Vec<(BoardId, Vec<u8>)>>;
 pub struct Translator {
     translated: DotSet,
     origins: Origins,
+}
+
+/// Finds the ids of a translated log whose operations need their causal past.
+#[derive(Debug, Default)]
+pub(crate) struct SharedIdSearch {
+    origins: Origins,
+    /// The ids of the operations since [`SharedIdSearch::take_shared_ids`].
+    recorded_ids: BTreeSet<Vec<u8>>,
+}
+
+impl SharedIdSearch {
+    pub fn record_entry(&mut self, entry: EntryRef<'_>) {
+        for (board, operation) in list_released_operations(entry) {
+            self.origins.record_operation(board, &operation);
+            if operation.birth.is_translated() && !self.recorded_ids.contains(operation.item) {
+                self.recorded_ids.insert(operation.item.to_vec());
+            }
+        }
+    }
+
+    /// The shared ids among those recorded since the last call. The recorded entries must include their causal past.
+    pub fn take_shared_ids(&mut self) -> impl Iterator<Item = Vec<u8>> {
+        self.origins.find_shared_slots();
+        std::mem::take(&mut self.recorded_ids).into_iter().filter(|id| self.origins.is_shared(hash_id(id)))
+    }
 }
 
 /// The write-offs that a log has applied.

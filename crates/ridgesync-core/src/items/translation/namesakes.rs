@@ -36,6 +36,7 @@ pub(super) fn translate_namesakes(
             encoded.iter().filter_map(|(_, board, bytes)| Some((*board, parse_slice(bytes).next()?)));
         let (operations, (stamp, dot)) = (operations.collect(), encoded[0].0);
         namesakes.attribution.past.head = (stamp, dot);
+        namesakes.attribution.excluded_births = namesakes.list_excluded_births(&operations);
         let translated = namesakes.translate_entry(&operations);
         translated.iter().for_each(|(board, operation)| emit(dot, *board, operation));
         namesakes.attribution.record_entry(&translated);
@@ -86,16 +87,44 @@ impl<'a> Namesakes<'a, '_, '_> {
         translated
     }
 
+    /// The tasks that the author of `operations` showed beside one without a birth, each with its board. The arrival of that one
+    /// can be written off, and a slice has only one operation for each task.
+    fn list_excluded_births(&self, operations: &Operations<'a>) -> Vec<(BoardId, Birth)> {
+        let find_birth = |&(board, ref operation): &(BoardId, SliceOperation<'a>)| {
+            let birth = match operation.birth {
+                _ if !operation.is_subject() || has_succession(operations, board) => return None,
+                Birth::Unknown => {
+                    operation
+                        .facts
+                        .filter(|facts| facts.has_suffix && self.lacks_arrival(board, operation))?;
+                    let mut tasks = self.attribution.list_tasks();
+                    let mut find_located =
+                        || tasks.find(|(_, history)| history.is_located(board, &self.attribution.past));
+                    find_located().filter(|_| find_located().is_none())?.0.0
+                }
+                birth if birth.is_former() => self.identify_item(board, operation).0,
+                birth => birth,
+            };
+            Some((board, birth))
+        };
+        let has_unknown = operations.iter().any(|(_, operation)| operation.birth == Birth::Unknown);
+        operations.iter().filter(|_| has_unknown).filter_map(find_birth).collect()
+    }
+
+    /// Whether `operation` on `board` names an arrival that the log lacks.
+    fn lacks_arrival(&self, board: BoardId, operation: &SliceOperation<'a>) -> bool {
+        operation.facts.is_some_and(|facts| {
+            let mut events = self.attribution.list_events(board);
+            facts.ended_move != Stamp::ZERO
+                && events.all(|event| event.key.rank() != (facts.ended_move, Some(board)))
+        })
+    }
+
     /// The translation of the edit or the delete `operation` on `board`. If the log lacks the arrival that it names, the result
     /// [may be misattributed](SliceOperation::may_be_misattributed), and an edit keeps that name.
     fn translate_edit(&self, board: BoardId, operation: &SliceOperation<'a>) -> SliceOperation<'a> {
         let mut translated = self.assign_item(operation, self.identify_item(board, operation));
-        let lacks_arrival = operation.facts.is_some_and(|facts| {
-            let mut events = self.attribution.list_events(board);
-            facts.ended_move != Stamp::ZERO
-                && events.all(|event| event.key.rank() != (facts.ended_move, Some(board)))
-        });
-        if lacks_arrival && translated.birth != Birth::Unknown {
+        if self.lacks_arrival(board, operation) && translated.birth != Birth::Unknown {
             translated.facts = operation.facts.filter(|_| !operation.effect.is_delete());
         }
         translated

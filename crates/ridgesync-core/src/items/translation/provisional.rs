@@ -11,11 +11,15 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::origins::hash_id;
-use crate::items::reserved_names::is_identity_marker;
+use crate::items::reserved_names::{MERGED_FIELD, MINIMUM_PREFIX, format_name, is_identity_marker};
 use crate::items::{
-    Birth, BoardMap, BoardState, ItemKey, Slot, SlotData, SlotDifference, visit_changed_slots,
+    AbsentField, Address, Birth, BoardMap, BoardState, Content, Effect, ItemKey, SliceOperation, Slot,
+    SlotData, SlotDifference, SlotFilter, StampedField, ValueRef, visit_changed_matches, visit_changed_slots,
 };
 use crate::{BoardId, BoardSet, Stamp};
+
+/// A condition on an operation, the stamp that it writes, and whether this device is its author.
+pub type OperationFilter<'a> = &'a dyn Fn(&SliceOperation<'_>, Stamp, bool) -> bool;
 
 /// Follows the changes of one device's boards.
 #[derive(Clone, Debug, Default)]
@@ -32,6 +36,8 @@ pub struct ProvisionalSlots {
 pub struct Relabeling {
     /// For the id and the birth of a slot, the birth and the incarnation of the provisional slot that it becomes or joins.
     targets: BTreeMap<(Vec<u8>, Birth), (Birth, Stamp)>,
+    /// The ids whose slot without a birth then has two tasks, and an edit or a delete of either one. It is listed as pending.
+    ambiguous_ids: BTreeSet<Vec<u8>>,
 }
 
 impl ProvisionalSlots {
@@ -40,7 +46,7 @@ impl ProvisionalSlots {
     pub fn find_changes(&mut self, boards: &BoardMap) -> (BoardSet, BTreeSet<(BoardId, Vec<u8>)>) {
         let earlier = std::mem::replace(&mut self.searched_boards, boards.clone());
         let (mut changed, mut supplies) = (Vec::new(), BTreeSet::new());
-        visit_changed_slots(boards, &earlier, |board, slot| {
+        visit_changed_matches(boards, &earlier, Some(SlotFilter::Untranslated), |board, slot| {
             let key = slot.key();
             if !key.birth.is_untranslated() || changed.last() == Some(&board) {
                 return;
@@ -55,7 +61,12 @@ impl ProvisionalSlots {
     }
 
     /// What the slots need that have changed since the last call. Apply the result, and repeat until it is empty.
-    pub fn list_relabelings(&mut self, boards: &BoardMap) -> BTreeMap<BoardId, Relabeling> {
+    /// `has_operation` says whether the device has applied an operation on a board that matches a filter.
+    pub fn list_relabelings(
+        &mut self,
+        boards: &BoardMap,
+        mut has_operation: impl FnMut(BoardId, OperationFilter<'_>) -> bool,
+    ) -> BTreeMap<BoardId, Relabeling> {
         let (earlier, mut changed) =
             (std::mem::replace(&mut self.relabeled_boards, boards.clone()), Vec::new());
         visit_changed_slots(boards, &earlier, |board, slot| {
@@ -69,7 +80,7 @@ impl ProvisionalSlots {
         let mut relabelings = BTreeMap::<BoardId, Relabeling>::new();
         changed.sort_by(|left, right| left.1.id_bytes().cmp(right.1.id_bytes()));
         for changes in changed.chunk_by(|left, right| left.1.id_bytes() == right.1.id_bytes()) {
-            self.relabel_namesakes(boards, changes, &mut relabelings);
+            self.relabel_namesakes(boards, changes, &mut has_operation, &mut relabelings);
         }
         relabelings
     }
@@ -84,6 +95,7 @@ impl ProvisionalSlots {
         &self,
         boards: &BoardMap,
         changes: &[(BoardId, Slot)],
+        has_operation: &mut impl FnMut(BoardId, OperationFilter<'_>) -> bool,
         relabelings: &mut BTreeMap<BoardId, Relabeling>,
     ) {
         let id = changes[0].1.id_bytes();
@@ -104,8 +116,17 @@ impl ProvisionalSlots {
             let mut related = Vec::from_iter(related);
             // Operations without a create stamp are on one task, most likely that which their board shows.
             if slot.content.created == Stamp::ZERO {
-                related =
-                    Vec::from_iter(related.into_iter().max_by_key(|(_, other)| other.rank_presence(*board)));
+                let shown = related.into_iter().max_by_key(|(_, other)| other.rank_as_target(*board, slot));
+                related = Vec::from_iter(shown);
+            }
+            // The author of an operation without facts can have seen either task, and only its causal past tells which.
+            let mut residents = translated.iter().filter(|(other, _)| other == board && related.is_empty());
+            if let Some(resident) = residents.find(|(_, other)| {
+                slot.has_ambiguous_delete(*board, other, has_operation)
+                    || slot.has_ambiguous_edit(*board, other, has_operation)
+            }) {
+                related.push(resident);
+                relabelings.entry(*board).or_default().ambiguous_ids.insert(id.to_vec());
             }
             for (other_board, other) in related {
                 let target =
@@ -133,7 +154,9 @@ fn may_be_one_task(
     if provisional.content.created.min(translated.content.created) == Stamp::ZERO {
         return board == *other_board;
     }
-    let has_other_departure = provisional.tallies.task_balance < provisional.is_located(board).into();
+    // A departure of a release before 0.4 has no create stamp, so it also applies to a namesake that has arrived concurrently.
+    let has_other_departure = provisional.tallies.task_balance < provisional.is_located(board).into()
+        || provisional.has_released_departure_after(board, translated);
     if board == *other_board
         && (provisional.has_replaced(board, translated)
             || (has_other_departure && translated.is_located(board)))
@@ -185,7 +208,23 @@ impl BoardState {
                 Some((birth, incarnation.max(Stamp::from_bits(is_later.into()))))
             });
         }
+        relabeling.ambiguous_ids.iter().for_each(|id| self.withhold_slot(board, id));
         self.change_births(board, |state, slot| Some((state.find_proven_birth(board, slot)?, Stamp::ZERO)));
+    }
+
+    /// Lists the slot of `id` without a birth on `board` as pending, and removes any delete from it.
+    fn withhold_slot(&mut self, board: BoardId, id: &[u8]) {
+        let Some(slot) = self.get_slot_by_key(ItemKey { id, birth: Birth::Unknown }).cloned() else { return };
+        let (name, mut data) = (format_name(MINIMUM_PREFIX, board), slot.parse());
+        data.locations.retain(|key| key.board.is_some());
+        let Some(arrival) = data.location() else { return };
+        let mut markers = Content::default();
+        markers.fields.push(StampedField::new(MERGED_FIELD, data.content.created, ValueRef::Null));
+        let address = Address { stamp: Stamp::ZERO, board };
+        markers.absent.push(AbsentField { name: &name, stamp: arrival.stamp.successor(), address });
+        data.content.merge(board, &markers);
+        self.overwrite_slot(data.to_slot(board, &mut Vec::new()));
+        self.assign_suffixes(id);
     }
 
     /// Merges each slot for which `find_target` returns a birth and an incarnation into the slot with those.
@@ -261,10 +300,74 @@ impl SlotData<'_> {
             && self.locations.iter().all(|key| key.board.is_none_or(|other| other == board))
     }
 
+    /// Whether a delete without facts has followed its only arrival on `board`, while the task of `other` was there too.
+    fn has_ambiguous_delete(
+        &self,
+        board: BoardId,
+        other: &SlotData<'_>,
+        has_operation: &mut impl FnMut(BoardId, OperationFilter<'_>) -> bool,
+    ) -> bool {
+        let Some(delete) = self.location().filter(|key| key.board.is_none()) else { return false };
+        (self.birth, self.incarnation, self.tallies.task_balance) == (Birth::Unknown, Stamp::ZERO, 0)
+            && self.locations.iter().map(|key| key.board).eq([None, Some(board)])
+            && other.location().is_some_and(|key| key.board == Some(board) && key.stamp < delete.stamp)
+            && !has_operation(board, &|operation, stamp, _| {
+                (operation.item, stamp) == (self.id, delete.stamp)
+                    && operation.effect.is_delete()
+                    && operation.facts.is_some()
+            })
+    }
+
+    /// Whether its task is on `board` beside that of `other`, which lacks a value of a peer's edit without facts and birth that
+    /// has followed its arrival. The log decides, since a later value in this slot can have replaced that of the edit.
+    /// If this task has the later create, it keeps the edit, as in [`SlotData::rank_as_target`].
+    fn has_ambiguous_edit(
+        &self,
+        board: BoardId,
+        other: &SlotData<'_>,
+        has_operation: &mut impl FnMut(BoardId, OperationFilter<'_>) -> bool,
+    ) -> bool {
+        let Some(arrival) = other.location().filter(|key| key.board == Some(board)) else { return false };
+        (self.birth, self.incarnation, self.tallies.task_balance) == (Birth::Unknown, Stamp::ZERO, 1)
+            && self.tallies.slice_count > 1
+            && self.is_located(board)
+            && self.counters.is_empty()
+            && self.content.created < other.content.created
+            && has_operation(board, &|operation, stamp, is_own| {
+                let Effect::Update { fields, .. } = &operation.effect else { return false };
+                operation.key() == self.key()
+                    && operation.facts.is_none()
+                    && !is_own
+                    && stamp > arrival.stamp
+                    && fields.iter().any(|field| other.content.get_stamp(field.name) < Some(stamp))
+            })
+    }
+
     /// Whether its incarnation has started after the task of `other` reached `board`, and is not that task's.
     fn has_replaced(&self, board: BoardId, other: &SlotData<'_>) -> bool {
         self.content.created > other.content.created
             && other.location().is_some_and(|key| key.board == Some(board) && key.stamp < self.incarnation)
+    }
+
+    /// Whether a move of a release before 0.4, which leaves the values on `board`, has won after the task of `other` arrived.
+    fn has_released_departure_after(&self, board: BoardId, other: &SlotData<'_>) -> bool {
+        self.has_departed(board)
+            && !self.content.fields.is_empty()
+            && self.content.absent.is_empty()
+            && self.location().map(|key| key.stamp) > other.location().map(|key| key.stamp)
+    }
+
+    /// How likely the author of the operations in `provisional` saw this task on `board`. A slot with two tasks showed the later
+    /// create, and of two values with one stamp that of the later addressed move, or else the greater. Translation decides alike.
+    fn rank_as_target(&self, board: BoardId, provisional: &SlotData<'_>) -> impl Ord {
+        let (is_located, arrival) = self.rank_presence(board);
+        let stamps = provisional.content.registers(board).map(|field| field.stamp);
+        let has_arrived_earlier = arrival < stamps.chain(provisional.location().map(|key| key.stamp)).max();
+        let created = self.content.created;
+        let initial_fields = self.content.fields.iter().filter(|field| field.stamp == created);
+        let initial_values = Vec::from_iter(initial_fields.map(|field| (field.name, field.value)));
+        let values = (created, arrival.filter(|_| self.content.has_addresses()), initial_values);
+        (is_located, (is_located && has_arrived_earlier).then_some(values), arrival)
     }
 
     fn rank_presence(&self, board: BoardId) -> (bool, Option<Stamp>) {

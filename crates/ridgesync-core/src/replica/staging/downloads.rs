@@ -3,12 +3,14 @@
 use std::collections::BTreeMap;
 
 use crate::delivery::Download;
-use crate::{DeviceId, Time};
+use crate::{DeviceId, DotSet, Time};
 
 #[derive(Debug, Default)]
 pub struct Downloads {
     /// For each peer, its open response and the monotonic time until which more of that is expected.
     open: BTreeMap<DeviceId, (Download, u64)>,
+    /// For each other archive, the entries of its open response, which become visible together.
+    withheld: BTreeMap<DeviceId, DotSet>,
     /// Whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
     has_caused_repair: bool,
     /// Whether a step was taken back, and the visible cut has not caught up since. A second one could starve the cut.
@@ -26,7 +28,22 @@ impl Downloads {
         self.has_ended_response |= download == Download::Idle;
         if download != Download::Idle {
             self.open.insert(peer, (download, now.monotonic_ms + timeout_ms));
+        } else {
+            self.withheld.remove(&peer);
         }
+    }
+
+    /// Keeps `dots` out of the visible cut while the response of `peer` is open.
+    pub fn withhold_entries(&mut self, peer: DeviceId, dots: DotSet) {
+        self.withheld.insert(peer, dots);
+    }
+
+    /// The members of `dots` that may become visible.
+    pub fn select_released(&self, dots: &DotSet, now: Time) -> DotSet {
+        let is_open =
+            |peer| self.open.get(peer).is_some_and(|(_, deadline_ms)| now.monotonic_ms < *deadline_ms);
+        let withheld = self.withheld.iter().filter(|(peer, _)| is_open(peer));
+        withheld.fold(dots.clone(), |released, (_, withheld)| released.difference(withheld))
     }
 
     /// Notes that the boards needed a repair at once.

@@ -52,7 +52,7 @@ impl<S: Store> Staging<S> {
             downloads: Downloads::default(),
             invalidations: Invalidations::new(&state),
             wall_s: 0,
-            flushed: View(Arc::new(state.clone())),
+            flushed: View(Arc::new(state.clone()), None),
             state,
             journal_record: Vec::new(),
             changes: Vec::new(),
@@ -78,7 +78,7 @@ impl<S: Store> Staging<S> {
     /// Makes the staged state the flushed one. Readers see `client_boards` in place of the active boards, if it is given.
     pub fn publish_state(&mut self, client_boards: Option<BoardMap>) {
         self.state.prepare_view(&self.store, client_boards);
-        self.flushed = View(Arc::new(self.state.clone()));
+        self.flushed = View(Arc::new(self.state.clone()), None);
     }
 
     /// Returns to the last flush.
@@ -91,7 +91,7 @@ impl<S: Store> Staging<S> {
             downloads,
             invalidations,
             wall_s: _,
-            flushed: View(flushed),
+            flushed: View(flushed, _),
             journal_record,
             changes,
         } = self;

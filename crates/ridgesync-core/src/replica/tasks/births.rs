@@ -3,7 +3,7 @@
 
 use std::cell::LazyCell;
 
-use crate::items::{ProvisionalSlots, SliceOperation, Translator, WriteOffs, parse_slice};
+use crate::items::{OperationFilter, ProvisionalSlots, SliceOperation, Translator, WriteOffs, parse_slice};
 use crate::replica::log::finish_removal;
 use crate::replica::staging::Staging;
 use crate::state::{BoardSource, Defect, ReplacementEvent, State, VisibilityEvent};
@@ -36,11 +36,18 @@ impl BirthAssignment {
         let (state, wall_s) = (&staging.state, staging.wall_s);
         let is_deferred =
             self.is_deferred(&mut staging.store, wall_s, state.settings().tuning.replica.translation_retry_s);
-        if !(is_deferred || staging.author.is_passive()) && state.visible().is_subset(state.whole()) {
+        if !(is_deferred || staging.author.is_passive())
+            && state.visible().is_subset(state.whole())
+            && !state.needs_archive_translation()
+        {
             return self.translate_log(staging);
         }
         loop {
-            let relabelings = self.slots.list_relabelings(staging.state.boards());
+            let mut result = Ok(());
+            let relabelings = self.slots.list_relabelings(staging.state.boards(), |board, filter| {
+                has_operation(staging, board, filter).map_err(|error| result = Err(error)).unwrap_or(true)
+            });
+            result?;
             if relabelings.is_empty() {
                 return Ok(());
             }
@@ -160,12 +167,30 @@ pub fn postpone_replacement(
             }
         })?;
     }
-    let awaited = DotSet::from_prefixes(untranslated);
-    staging.state.set_awaited_translations(match is_postponed {
-        true => awaited.union(staging.state.get_awaited_translations()),
-        false => awaited,
-    });
+    let (mut awaited, earlier) = (DotSet::from_prefixes(untranslated), state.get_awaited_translations());
+    if is_postponed {
+        awaited = awaited.union(earlier);
+    }
+    if awaited != *earlier {
+        staging.record(ReplacementEvent::TranslationsAwaited(awaited))?;
+    }
     Ok(is_postponed)
+}
+
+/// Whether the log has an operation on `board` that matches `filter`. It reads all visible entries.
+fn has_operation(
+    staging: &Staging<impl Store>,
+    board: BoardId,
+    filter: OperationFilter<'_>,
+) -> Result<bool, StoreError> {
+    let (state, mut has_match) = (&staging.state, false);
+    staging.store.scan_dots(&state.visible().extend(state.visibility().detached_dots()), &mut |entry| {
+        let slices = entry.slices().filter(|(other, _)| *other == board);
+        let mut operations = slices.flat_map(|(_, slice)| parse_slice(slice));
+        let is_own = entry.dot.writer.device() == state.device();
+        has_match |= operations.any(|operation| filter(&operation, operation.get_stamp(entry.stamp), is_own));
+    })?;
+    Ok(has_match)
 }
 
 fn translate_entries(

@@ -3,11 +3,12 @@
 
 use super::due_slots::repair_boards;
 use super::repair::ImmediateRepair;
+use crate::alerts::LIFETIME_S;
 use crate::delivery::Download;
 use crate::items::BoardUpdate;
 use crate::replica::names::learn_labels;
 use crate::replica::staging::Staging;
-use crate::state::{Closing, KeepRule, Label, ReplicaSetEvent};
+use crate::state::{AutomaticLeave, Closing, KeepRule, Label, ReplicaSetEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Time};
 
@@ -43,8 +44,8 @@ pub fn update_closing(
 }
 
 /// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a
-/// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. It keeps a board
-/// with an unacknowledged alert, which would otherwise not be listed. Returns whether it left any.
+/// reopening may be on its way: in a download, among archived entries, held back, or in a replacement. Returns whether it
+/// left any.
 pub fn leave_closed_boards(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
@@ -72,7 +73,6 @@ pub fn leave_closed_boards(
     };
     let mut leave: Vec<BoardId> =
         state.replica_set().closings().list_leaving_boards().filter(is_confirmed).collect();
-    leave.retain(|&board| !state.has_unacknowledged_alert(board));
     if !leave.is_empty() {
         staging.store.scan_dots(&state.whole().difference(state.visible()), &mut |entry| {
             for (board, slice) in entry.slices() {
@@ -89,5 +89,30 @@ pub fn leave_closed_boards(
     }
     let leave = BoardSet::from_iter(leave);
     repair_boards(staging, repair, &leave)?;
-    staging.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave }).map(|()| true)
+    let (hidden, clock_s) = (staging.state.hidden().clone(), staging.state.read_alert_clock(now));
+    staging.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave: leave.clone() })?;
+    for board in leave.iter() {
+        // A gateway can cache a board that it has left as a tablet.
+        let earlier_leave = staging.state.replica_set().closings().get_closing(board).leave;
+        let leave = (earlier_leave.filter(|leave| !leave.was_hidden)).or(Some(AutomaticLeave {
+            end_clock_s: clock_s + u64::from(LIFETIME_S),
+            was_hidden: hidden.contains(board),
+        }));
+        staging.record(ReplicaSetEvent::ClosingChanged(board, Closing { leave, ..Closing::default() }))?;
+    }
+    Ok(true)
+}
+
+/// Removes `boards` from the alert scope, if they are in it only because a closing made this device leave them.
+pub fn forget_automatic_leaves(
+    staging: &mut Staging<impl Store>,
+    boards: &BoardSet,
+) -> Result<(), StoreError> {
+    for board in boards.iter() {
+        let closing = staging.state.replica_set().closings().get_closing(board);
+        if closing.leave.is_some_and(|leave| !leave.was_hidden) {
+            staging.record(ReplicaSetEvent::ClosingChanged(board, Closing { leave: None, ..closing }))?;
+        }
+    }
+    Ok(())
 }

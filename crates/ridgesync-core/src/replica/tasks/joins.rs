@@ -81,9 +81,12 @@ pub fn publish_join_request(staging: &mut Staging<impl Store>, now: Time) -> Res
             .join_request_version()
             .max(state.counters().latest_stamp())
             .follow_at(now.wall_s),
+        joining_boards: boards.intersection(state.joining()),
         boards,
         hop_count: 0,
         snapshot_boards,
+        wait_s: published
+            .map_or(0, |(request, wall_s)| request.compute_next_wait_s(now.wall_s.saturating_sub(*wall_s))),
     };
     staging.record(RelayEvent::JoinRequested { request, wall_s: now.wall_s })
 }

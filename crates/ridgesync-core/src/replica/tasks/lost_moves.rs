@@ -7,12 +7,15 @@ use super::restoration::lost_versions::exclude_released_lost_versions;
 use crate::causality::Ancestry;
 use crate::items::{LoggedMoves, collect_slices, parse_slice};
 use crate::replica::staging::Staging;
-use crate::state::{Defect, MoveCheckScope, RepairEvent};
+use crate::state::{Defect, MoveCheckScope, RepairEvent, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Time};
 
 /// One step reads this many entries, so that sessions do not wait for a long log.
 const MAX_SCANNED_COUNT: u32 = 1 << 17;
+
+/// A long log is read for undecided tasks at one step in this time.
+const STEP_INTERVAL_MS: u64 = 30_000;
 
 /// The most operations in one entry of corrections.
 const MAX_CORRECTION_COUNT: usize = 64;
@@ -21,6 +24,8 @@ const MAX_CORRECTION_COUNT: usize = 64;
 #[derive(Debug, Default)]
 pub struct MoveCheck {
     pass: Option<MovePass>,
+    /// The monotonic time before which no step reads a long log for undecided tasks.
+    next_step_ms: Option<u64>,
 }
 
 /// One pass over the log.
@@ -62,6 +67,9 @@ impl MoveCheck {
             self.pass = None;
             return Ok(false);
         }
+        if matches!(scope, MoveCheckScope::UndecidedTasks) && !self.take_due_step(state, now) {
+            return Ok(false);
+        }
         // Moves are judged without the versions that an earlier release has copied from written-off entries.
         if matches!(scope, MoveCheckScope::AllTasks) && self.pass.is_none() {
             exclude_released_lost_versions(staging, repair)?;
@@ -95,6 +103,18 @@ impl MoveCheck {
         )?;
         let next_scope = check.is_outdated.then_some(MoveCheckScope::UndecidedTasks);
         staging.record(RepairEvent::MoveCheckScheduled(next_scope)).map(|()| true)
+    }
+
+    /// Two concurrent moves of a task can leave it undecided, so a large fleet always has a pass. Were each delivery to continue
+    /// it, every upload would wait for a step.
+    fn take_due_step(&mut self, state: &State, now: Time) -> bool {
+        if state.visible().count_dots() <= MAX_SCANNED_COUNT.into() {
+            return true;
+        }
+        let next_step_ms = now.monotonic_ms + STEP_INTERVAL_MS;
+        let is_due = self.next_step_ms.take_if(|step_ms| *step_ms <= now.monotonic_ms).is_some();
+        self.next_step_ms.get_or_insert(next_step_ms);
+        is_due
     }
 }
 

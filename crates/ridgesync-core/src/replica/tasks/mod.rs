@@ -1,7 +1,8 @@
 //! The work that no request asks for, and its order.
 //!
 //! A task does a bounded step on the [`Staging`]. One that keeps progress between steps is a type with private fields, and a field
-//! of [`Tasks`]. Any other is a function of the staged state. No progress is durable: a task must be able to begin again.
+//! of [`Tasks`]. Any other is a function of the staged state. A task must be able to begin again: the store has no
+//! progress, except that the restoration of slots has none left.
 
 pub mod backlog;
 pub mod births;
@@ -148,7 +149,14 @@ impl Tasks {
         self.repair.run_step(staging)?;
         self.restoration.restore_staged_slots(staging, &mut self.repair, &mut self.move_check)?;
         // Both can replace boards, so the labels and closings follow.
-        apply_board_updates(staging)
+        apply_board_updates(staging)?;
+        let has_writes = staging.state.counters() != staging.flushed().counters();
+        self.restoration.record_completion(staging, has_writes)
+    }
+
+    /// Stages the progress that shortens the next start, after a save point.
+    pub fn save_progress(&mut self, staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+        self.restoration.record_completion(staging, true)
     }
 
     /// Runs the tasks that the passing of time makes due.

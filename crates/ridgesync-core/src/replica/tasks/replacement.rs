@@ -18,7 +18,10 @@ pub fn replace_boards(staging: &mut Staging<impl Store>) -> Result<bool, StoreEr
     let rebase = plan_rebase(state);
     let is_rebase = rebase.is_some();
     let Some((boards, added)) = rebase.or_else(|| plan_at_visible_cut(state)) else {
-        return replace_from_base_snapshots(staging);
+        return match state.can_replay_with_gaps() {
+            true => staging.record(VisibilityEvent::ReplayedWithGaps).map(|()| true),
+            false => replace_from_base_snapshots(staging),
+        };
     };
     if (!is_rebase && postpone_replacement(staging, &boards)?)
         || report_replayed_versions(staging, &boards, &added)?
@@ -101,7 +104,7 @@ fn find_truncated_snapshots(
 }
 
 /// Takes all active boards to the cut of their staged snapshots.
-fn plan_rebase(state: &State) -> Option<Installation> {
+pub fn plan_rebase(state: &State) -> Option<Installation> {
     if !state.snapshot_needs().has_begun_rebase() {
         return None;
     }

@@ -1,5 +1,6 @@
 //! Expires the values of tasks that were deleted more than the retention period ago.
 
+use crate::items::SlotFilter;
 use crate::replica::log::append_entry;
 use crate::replica::staging::Staging;
 use crate::store::{Store, StoreError};
@@ -76,8 +77,9 @@ impl SlotExpiry {
             }
             scanned_count += slots.slot_count();
             let mut slice = Vec::new();
-            for operation in
-                slots.slots().filter_map(|slot| slot.build_expiry(Stamp::from_seconds(horizon_s)))
+            for operation in slots
+                .select_slots(SlotFilter::Expirable)
+                .filter_map(|slot| slot.build_expiry(Stamp::from_seconds(horizon_s)))
             {
                 operation.write(&mut slice);
                 if length + slice.len() > MAX_EXPIRY_LENGTH {

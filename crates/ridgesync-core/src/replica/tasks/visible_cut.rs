@@ -42,7 +42,7 @@ impl CutExtension {
         let may_undo_step =
             staging.downloads.may_undo_step(now) || staging.state.replacements().shows_written_off();
         if staging.state.role().is_archive() || !staging.writes_repairs() || !may_undo_step {
-            let has_worked = self.extend_visible_cut(staging, repair)?;
+            let has_worked = self.extend_visible_cut(staging, repair, now)?;
             if !has_worked {
                 staging.downloads.record_catch_up();
             }
@@ -50,7 +50,7 @@ impl CutExtension {
         }
         repair.run_step(staging)?;
         let undo_point = staging.create_undo_point();
-        let has_worked = self.extend_visible_cut(staging, repair)?;
+        let has_worked = self.extend_visible_cut(staging, repair, now)?;
         if !repair.has_new_inconsistency(staging)? {
             return Ok(has_worked);
         }
@@ -77,6 +77,7 @@ impl CutExtension {
         &mut self,
         staging: &mut Staging<impl Store>,
         repair: &mut ImmediateRepair,
+        now: Time,
     ) -> Result<bool, StoreError> {
         self.discard_outdated_frontier(staging);
         let state = &staging.state;
@@ -88,7 +89,10 @@ impl CutExtension {
         let known_cut = self.find_joinable_cut(state, &previous);
         let reachable = match known_cut {
             Some(cut) => previous.join(cut),
-            None => self.walker.walk(&staging.store, &previous, state.whole(), WALK_LIMIT)?,
+            None => {
+                let released = staging.downloads.select_released(state.whole(), now);
+                self.walker.walk(&staging.store, &previous, &released, WALK_LIMIT)?
+            }
         };
         let added = match state.role().is_archive() {
             true => reachable.clone(),

@@ -36,6 +36,8 @@ pub enum AlertMessage {
     ScopeRequest(Tier),
     /// The sender's log lacks the positions in the receiver's `Hello`, so it sends from its start.
     Reset,
+    /// The sender is an archive, and has lost records that the receiver takes for archived there.
+    RefillRequest,
 }
 
 /// The positions that the receiver has reached once it has stored the preceding `Records`.

@@ -15,6 +15,7 @@ use self::sender::Sender;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::fetch::CrewRole;
+use super::peer_messages::collect_missing_dots;
 use super::serve::Serve;
 use super::wire::Message;
 use crate::alerts::{AlertBatch, AlertDelivery};
@@ -23,11 +24,12 @@ use crate::{DecodeError, Delivery};
 pub(super) struct AlertExchange {
     receiver: Receiver,
     sender: Sender,
+    has_requested_refill: bool,
 }
 
 impl AlertExchange {
     pub fn new(inputs: &Inputs<'_>) -> Self {
-        Self { receiver: Receiver::load(inputs), sender: Sender::default() }
+        Self { receiver: Receiver::load(inputs), sender: Sender::default(), has_requested_refill: false }
     }
 
     /// For this side's `Hello`.
@@ -46,6 +48,9 @@ impl AlertExchange {
                 let batch = AlertBatch::decode(&bytes)?;
                 self.sender.record_received(&batch, inputs);
                 self.receiver.count_batch();
+                if has_lost_records(&batch, inputs) {
+                    self.receiver.set_refill_due(true);
+                }
                 deliver_batch(batch, channel);
             }
             AlertMessage::Checkpoint(checkpoint) => self.receiver.receive_checkpoint(checkpoint),
@@ -53,7 +58,12 @@ impl AlertExchange {
                 self.sender.receive_confirmation(batch_count, inputs, channel)?
             }
             AlertMessage::ScopeRequest(tier) => self.receiver.receive_scope_request(tier),
-            AlertMessage::Reset => self.receiver.forget_positions(),
+            AlertMessage::Reset => {
+                self.receiver.forget_positions();
+                self.receive_message(AlertMessage::RefillRequest, inputs, channel)?;
+            }
+            AlertMessage::RefillRequest if is_upload(inputs) => self.receiver.set_refill_due(true),
+            AlertMessage::RefillRequest => {}
         }
         Ok(())
     }
@@ -81,8 +91,40 @@ impl AlertExchange {
         peer: &Peer,
         channel: &mut Channel,
     ) -> bool {
+        self.poll_refill(inputs, peer);
+        self.request_refill(inputs, peer, channel);
         self.receiver.confirm_batches(inputs, channel);
         self.sender.poll_records(serve, inputs, peer, channel)
+    }
+
+    /// An uplink carries the archived records of other crews to an archive only after that has lost a part of its log, or
+    /// has reported missing entries. The upload stays due across sessions, until the archive has confirmed it.
+    fn poll_refill(&mut self, inputs: &Inputs<'_>, peer: &Peer) {
+        if !is_upload(inputs) || inputs.state.alerts().is_empty() {
+            return;
+        }
+        if !self.sender.is_carried_tier_paused() {
+            if self.sender.is_confirmed() {
+                self.receiver.set_refill_due(false);
+            }
+        } else if self.receiver.is_refill_due() || !collect_missing_dots(inputs, peer).is_empty() {
+            self.receiver.set_refill_due(true);
+            if inputs.is_relaying() {
+                self.sender.resume_carried_tier();
+            }
+        }
+    }
+
+    /// Tells a tablet that this archive has lost records. That tablet sends them only once, so the request stays due across
+    /// sessions until a meeting is complete.
+    fn request_refill(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if !inputs.state.role().is_archive() || !self.receiver.is_refill_due() {
+            return;
+        }
+        if !std::mem::replace(&mut self.has_requested_refill, true) {
+            send_message(AlertMessage::RefillRequest, channel);
+        }
+        self.receiver.set_refill_due(!peer.is_synced);
     }
 
     /// Names this side's own boards, if the peer needs them. A follower has no set tables while its leader downloads.
@@ -113,6 +155,19 @@ fn is_scarce(inputs: &Inputs<'_>, channel: &Channel) -> bool {
         .link
         .get_known_class()
         .unwrap_or(inputs.config.round_trip_ms > inputs.get_tuning().alerts.max_local_round_trip_ms)
+}
+
+/// Whether this side is a tablet, and the peer an archive.
+fn is_upload(inputs: &Inputs<'_>) -> bool {
+    inputs.config.is_peer_archive && !inputs.state.role().is_archive()
+}
+
+/// Whether this side is an archive, and lacks a record of a tablet's `batch` that it has once confirmed.
+fn has_lost_records(batch: &AlertBatch, Inputs { state, config, .. }: &Inputs<'_>) -> bool {
+    state.role().is_archive()
+        && !config.is_peer_archive
+        && batch.names_archive(state.device())
+        && state.alerts().select_news(batch.clone()).names_archive(state.device())
 }
 
 fn send_message(message: AlertMessage, channel: &mut Channel) {

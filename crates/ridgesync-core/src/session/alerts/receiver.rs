@@ -8,6 +8,7 @@ use crate::alerts::LogPosition;
 use crate::session::channel::{Channel, Inputs};
 use crate::session::sets::WireSet;
 use crate::session::wire::Message;
+use crate::state::State;
 use crate::store::peer_cache::CacheKey;
 use crate::view::ViewId;
 use crate::{BoardSet, Scope};
@@ -20,6 +21,11 @@ struct Progress {
     run: [u8; 4],
     express: u32,
     tiers: [TierProgress; 2],
+    /// The evictions from this device's log that the own tier accounts for.
+    eviction_count: u32,
+    /// Whether the peer is an archive that has lost data, and has not confirmed this device's carried tier since. On
+    /// an archive: whether the peer has sent a record that this device had lost, and has yet to learn of that.
+    is_refill_due: bool,
 }
 
 /// This device has the tier's records on `boards` up to `position` of the peer's log.
@@ -74,6 +80,14 @@ impl Receiver {
 
     pub fn is_settled(&self) -> bool {
         self.statements.iter().all(|statement| !statement.is_awaited)
+    }
+
+    pub fn is_refill_due(&self) -> bool {
+        self.progress.is_refill_due
+    }
+
+    pub fn set_refill_due(&mut self, is_due: bool) {
+        self.has_unsaved_progress |= std::mem::replace(&mut self.progress.is_refill_due, is_due) != is_due;
     }
 
     pub fn count_batch(&mut self) {
@@ -133,6 +147,7 @@ impl Receiver {
         channel: &mut Channel,
     ) {
         let (state, has_positions) = (inputs.state, self.get_positions().is_some());
+        self.progress.exclude_evicted_boards(state);
         let (progress, statement) =
             (&mut self.progress.tiers[tier as usize], &mut self.statements[tier as usize]);
         let (is_requested, is_scarce) =
@@ -154,7 +169,7 @@ impl Receiver {
         });
         let has_grown = scope.as_ref().is_some_and(|scope| !progress.covers_scope(scope));
         let is_due = match (&statement.scope, &scope) {
-            (Some(stated), _) => *stated != scope,
+            (Some(stated), _) => *stated != scope || has_grown,
             (None, None) => false,
             (None, Some(_)) if !has_sets => has_grown && inputs.config.is_dialer,
             // It takes a few bytes, and saves a round trip. The boards of a neighborhood take more.
@@ -185,6 +200,25 @@ impl Receiver {
                 .map(|(boards, position)| (*position, boards.encode(&reference, channel.encoding))),
         }));
         statement.scope = Some(scope);
+    }
+}
+
+impl Progress {
+    /// Makes the own tier restart for a board whose alerts this device has relayed and evicted, if it joins that board.
+    fn exclude_evicted_boards(&mut self, state: &State) {
+        let log = state.alerts();
+        if log.count_evictions() == self.eviction_count {
+            return;
+        }
+        let evicted_boards = log.collect_evicted_boards(self.eviction_count);
+        self.eviction_count = log.count_evictions();
+        let (Scope::Only(own_boards), tier) =
+            (state.get_own_alert_scope(), &mut self.tiers[Tier::Own as usize])
+        else {
+            return;
+        };
+        tier.boards = Some(tier.boards.take().unwrap_or(own_boards).difference(&evicted_boards));
+        tier.earlier.iter_mut().for_each(|(boards, _)| *boards = boards.difference(&evicted_boards));
     }
 }
 

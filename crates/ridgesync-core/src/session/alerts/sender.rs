@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use super::messages::{AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier};
 use super::selection::{Exchanged, Selection, create_full_scope, is_recent, select_records};
-use super::{deliver_batch, is_scarce, send_message};
+use super::{deliver_batch, is_scarce, is_upload, send_message};
 use crate::alerts::{AlertBatch, AlertId, BatchBuilder, LogPosition, Record, Thread};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
@@ -110,7 +110,17 @@ impl Sender {
 
     /// Whether the peer has confirmed the records that this side had at the session's start.
     pub fn is_confirmed(&self) -> bool {
-        self.has_reached_targets && !self.unconfirmed.front().is_some_and(|batch| batch.is_awaited)
+        self.has_reached_targets && !self.unconfirmed.iter().any(|batch| batch.is_awaited)
+    }
+
+    pub fn is_carried_tier_paused(&self) -> bool {
+        self.tiers[Tier::Carried as usize].scope == PeerScope::Paused
+    }
+
+    /// Sends an archive the carried tier, as on a local link. The meeting is incomplete until it has confirmed that.
+    pub fn resume_carried_tier(&mut self) {
+        self.tiers[Tier::Carried as usize].scope = PeerScope::Known(create_full_scope());
+        self.has_reached_targets = false;
     }
 
     pub fn record_received(&mut self, batch: &AlertBatch, inputs: &Inputs<'_>) {
@@ -182,8 +192,7 @@ impl Sender {
         channel: &mut Channel,
     ) -> bool {
         if peer.hello.is_none() {
-            let is_upload = inputs.config.is_peer_archive && !inputs.state.role().is_archive();
-            if is_upload && !std::mem::replace(&mut self.has_sent_early_upload, true) {
+            if is_upload(inputs) && !std::mem::replace(&mut self.has_sent_early_upload, true) {
                 let (records, _) =
                     self.collect_express(0, &BoardSet::default(), EARLY_UPLOAD_BUDGETS, inputs, peer);
                 self.send_express(&records, inputs, channel);
@@ -336,7 +345,7 @@ impl Sender {
             _ => Scope::Only(BoardSet::default()),
         });
         let own_scope = own_scope.union(&Scope::Only(requested_boards.clone()));
-        let is_carrying = self.tiers[Tier::Carried as usize].scope != PeerScope::Paused;
+        let is_carrying = !self.is_carried_tier_paused();
         let (mut alerts, mut acks) = (Vec::new(), Vec::new());
         for thread in log.list_threads(position).rev() {
             let own = select_records(Tier::Own, &own_scope, thread, inputs, peer);
@@ -430,12 +439,11 @@ impl Sender {
         }
         self.exchanged.insert_batch(&batch, inputs);
         self.batch_count = self.batch_count.saturating_add(1);
-        let (bytes, is_upload) =
-            (batch.encode(), inputs.config.is_peer_archive && !inputs.state.role().is_archive());
+        let bytes = batch.encode();
         self.unconfirmed.push_back(SentBatch {
             length: bytes.len(),
             is_awaited: !self.has_reached_targets,
-            upload: is_upload.then_some(batch),
+            upload: is_upload(inputs).then_some(batch),
         });
         send_message(AlertMessage::Records(bytes), channel);
         true

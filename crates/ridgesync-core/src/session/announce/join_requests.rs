@@ -15,12 +15,18 @@ use crate::{Delivery, DeviceId, Stamp};
 const MIN_SHARE_BYTES: u64 = 256;
 const SHARE_DIVISOR: u64 = 4;
 
+/// The most requests that a session remembers, which is as many as the peer keeps.
+const MAX_RECEIVED_COUNT: usize = 128;
+
+const DAY_S: u64 = 86_400;
+
 #[derive(Default)]
 pub struct JoinRequestGossip {
     /// The versions of the requests that the peer has sent or been sent.
     versions: BTreeMap<DeviceId, Stamp>,
-    /// The peer's own request. It is sent once, and a full neighborhood refuses or evicts it.
-    peer_request: Option<JoinRequest>,
+    /// A live peer's open requests, each with the time of its arrival. They are sent once, and a full neighborhood refuses or
+    /// evicts them.
+    received: BTreeMap<DeviceId, (JoinRequest, u64)>,
     sent_bytes: u64,
     /// The value of [`CacheKey::JoinRequestCursor`] at the first call, and its present one.
     initial_cursor: Option<Option<DeviceId>>,
@@ -32,18 +38,31 @@ pub struct JoinRequestGossip {
 impl JoinRequestGossip {
     pub fn record_request(&mut self, request: &JoinRequest, inputs: &Inputs<'_>) {
         self.versions.insert(request.device, request.version);
-        if request.device == inputs.config.peer && inputs.config.is_live {
-            self.peer_request = Some(request.clone());
+        if request.boards.is_empty() || !inputs.config.is_live {
+            self.received.remove(&request.device);
+            return;
+        }
+        self.received.insert(request.device, (request.clone(), inputs.now.wall_s));
+        if self.received.len() > MAX_RECEIVED_COUNT {
+            let requests = self.received.values().map(|(request, _)| request);
+            let device =
+                requests.max_by_key(|request| request.get_rank()).expect("received is not empty").device;
+            self.received.remove(&device);
         }
     }
 
-    /// Delivers the peer's own request again if the neighborhood lacks it, and now has room.
-    pub fn restore_peer_request(&self, inputs: &Inputs<'_>, channel: &mut Channel) {
+    /// Delivers the nearest of the peer's requests again that the neighborhood lacks, if that now has room.
+    pub fn restore_request(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
         let neighborhood = inputs.state.relay().neighborhood();
-        let is_missing = |request: &&JoinRequest| {
-            !request.boards.is_empty() && !neighborhood.requests.contains_key(&request.device)
-        };
-        let Some(request) = self.peer_request.as_ref().filter(is_missing) else { return };
+        self.received.retain(|device, (request, arrival_s)| {
+            let is_replaced =
+                neighborhood.requests.get(device).is_some_and(|(known, _)| known.version > request.version);
+            *device == inputs.config.peer
+                || (!is_replaced && arrival_s.abs_diff(inputs.now.wall_s) < request.get_lifetime_s())
+        });
+        let requests = self.received.values().map(|(request, _)| request);
+        let missing = requests.filter(|request| !neighborhood.requests.contains_key(&request.device));
+        let Some(request) = missing.min_by_key(|request| request.get_rank()) else { return };
         let mut stored_request = request.clone();
         stored_request.count_hop(inputs.now.wall_s);
         if neighborhood.accepts_request(&stored_request) {
@@ -67,29 +86,22 @@ impl JoinRequestGossip {
         } else {
             MIN_SHARE_BYTES + channel.link.acked_bytes / SHARE_DIVISOR
         };
-        let is_unsent = |request: &&JoinRequest| {
+        let is_unsent = |(request, _): &&(JoinRequest, u64)| {
             request.device != inputs.config.peer
                 && self.versions.get(&request.device) != Some(&request.version)
         };
-        let mut requests: Vec<_> = state
-            .relay()
-            .neighborhood()
-            .requests
-            .values()
-            .map(|(request, _)| request)
-            .filter(is_unsent)
-            .collect();
+        let mut requests: Vec<_> = state.relay().neighborhood().requests.values().filter(is_unsent).collect();
         if let Some(cursor) = initial_cursor {
-            requests.sort_by_key(|request| request.device <= cursor);
+            requests.sort_by_key(|(request, _)| request.device <= cursor);
         }
         let (mut last_device, earlier_bytes) = (self.cursor, self.sent_bytes);
-        for request in requests {
+        for (request, arrival_s) in requests {
             let is_foreign = request.device != state.device();
             if is_foreign && initial_cursor.is_some() && self.sent_bytes > share_bytes {
                 continue;
             }
             let start_length = channel.output.len();
-            channel.send(create_message(request, state));
+            channel.send(create_message(request, inputs.now.wall_s.saturating_sub(*arrival_s), state));
             self.versions.insert(request.device, request.version);
             if is_foreign {
                 last_device = Some(request.device);
@@ -110,8 +122,17 @@ impl JoinRequestGossip {
     }
 }
 
-fn create_message(request: &JoinRequest, state: &State) -> Message {
-    let JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } = *request;
+/// `age_s` is the time since `request` has arrived.
+fn create_message(request: &JoinRequest, age_s: u64, state: &State) -> Message {
+    let JoinRequest {
+        device,
+        version,
+        ref boards,
+        hop_count,
+        ref snapshot_boards,
+        ref joining_boards,
+        wait_s,
+    } = *request;
     let is_verification = device == state.device()
         && !state.freshness().lag().needs_history
         && !state.snapshot_needs().select_relayed_replacements().is_empty();
@@ -121,5 +142,31 @@ fn create_message(request: &JoinRequest, state: &State) -> Message {
         boards: boards.clone().into(),
         hop_count: if is_verification { VERIFICATION_HOP_COUNT } else { hop_count },
         snapshot_boards: snapshot_boards.clone().into(),
+        joining_boards: joining_boards.clone().into(),
+        wait_days: (wait_s / DAY_S).saturating_sub(age_s / DAY_S).try_into().unwrap_or(u8::MAX),
     })
+}
+
+impl From<wire::JoinRequest> for JoinRequest {
+    fn from(request: wire::JoinRequest) -> Self {
+        let wire::JoinRequest {
+            device,
+            version,
+            boards,
+            hop_count,
+            snapshot_boards,
+            joining_boards,
+            wait_days,
+        } = request;
+        let wait_s = u64::from(wait_days) * DAY_S;
+        Self {
+            device,
+            version,
+            boards: boards.set,
+            hop_count,
+            snapshot_boards: snapshot_boards.set,
+            joining_boards: joining_boards.set,
+            wait_s,
+        }
+    }
 }

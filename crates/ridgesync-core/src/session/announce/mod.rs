@@ -5,12 +5,16 @@ mod foreign_writes;
 mod join_requests;
 mod neighbors;
 mod push;
+mod relay_floors;
+mod replication;
 mod reports;
 
 pub(super) use self::copies::CopyAssignments;
 pub(super) use self::foreign_writes::ForeignWriteGossip;
 pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
+pub(super) use self::relay_floors::RelayFloorGossip;
+use self::replication::Replication;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::OutputQueue;
@@ -74,6 +78,7 @@ pub(super) struct Announce {
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
     known_step_count: u64,
     pushes: Pushes,
+    replication: Replication,
     /// The size of the directory when it was last searched for the peer's boards, and those boards.
     peer_boards: Option<(usize, BoardSet)>,
     /// The boards of the tablets on this device's local links at the last poll.
@@ -102,6 +107,8 @@ impl Announce {
         if self.sent_inventory.is_none() {
             self.send_inventory(false, inputs, channel)?;
         }
+        // An inventory of the same view would make the peer ask for those entries.
+        self.replication.push_view(inputs, peer, channel)?;
         self.check_crew_boards(inputs, peer, channel);
         self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
@@ -221,8 +228,10 @@ impl Announce {
     /// Returns whether the host allows an announcement.
     fn request_work(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
         let since_ms = self.queued_since_ms.unwrap_or(inputs.now.monotonic_ms);
-        let is_allowed =
-            channel.permit.request_work(PendingWork { work: Work::Announcement, start_ms: since_ms as i64 });
+        // Catch-ups can wait for what another archive stores.
+        let is_replicating = inputs.state.role().is_archive() && inputs.config.is_peer_archive;
+        let work = if is_replicating { Work::Continuation } else { Work::Announcement };
+        let is_allowed = channel.permit.request_work(PendingWork { work, start_ms: since_ms as i64 });
         self.queued_since_ms = (!is_allowed).then_some(since_ms);
         is_allowed
     }

@@ -14,7 +14,7 @@ use crate::{BoardSet, Delivery, DeviceId, ProtocolPath};
 #[derive(Default)]
 pub struct NeighborGossip {
     checked_view: Option<ViewId>,
-    /// The last view that was searched for the peer's own join request.
+    /// The last view that was searched for the peer's join requests.
     restored_view: Option<ViewId>,
     /// When the neighborhood had last grown, as of the last look at it.
     neighbors_learned_s: Option<u64>,
@@ -52,7 +52,7 @@ impl NeighborGossip {
             .replace(ViewId::new(inputs.view))
             .is_some_and(|view| view.is_same(inputs.view));
         if !is_restored && !inputs.state.role().is_archive() {
-            self.join_requests.restore_peer_request(inputs, channel);
+            self.join_requests.restore_request(inputs, channel);
         }
         if !peer.is_relaying() || peer.inventory.is_none() {
             return;

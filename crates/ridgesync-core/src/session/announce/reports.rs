@@ -255,8 +255,9 @@ impl ReportExchange {
     ) {
         let profile = profile.map(|Profile { name, release, boards }| {
             let references = [BoardSet::default(), state.active().clone()].into_iter();
-            let reference =
-                references.min_by_key(|reference| boards.estimate_cost(reference)).unwrap_or_default();
+            let reference = references
+                .min_by_key(|reference| boards.estimate_cost(reference, usize::MAX))
+                .unwrap_or_default();
             wire::Profile {
                 name,
                 release,

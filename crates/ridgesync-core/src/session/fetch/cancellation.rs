@@ -71,8 +71,9 @@ pub fn is_obsolete(open: &OpenStream, state: &State, peer: &Peer) -> bool {
                 || remove_received(&inventory.archived.difference(covered)).difference(&open.received.cut);
             match purpose {
                 Purpose::Active(_) => {
+                    // The cut only grows. Comparing the sets would convert one to the other's writer table.
                     !scope.is_subset(state.active())
-                        || (state.visible() != open.view.0.visible()
+                        || (state.visible().count_dots() != open.view.0.visible().count_dots()
                             && is_mostly_held(find_remaining(), state.visible(), true))
                 }
                 Purpose::Gaps => find_unneeded_boards(open, state, scope) == **scope,

@@ -18,10 +18,15 @@ pub struct CrewRole {
     phase: Option<(Phase, u64)>,
     /// Since when a follower has known that its leader is served.
     forwarding_start_ms: Option<u64>,
+    /// Since when a follower has known that its leader's uplink is silent.
+    stall_start_ms: Option<u64>,
     has_started: bool,
+    /// Whether the crew had one cut at the election, and since when it has not had one.
+    was_level: bool,
+    unlevel_since_ms: Option<u64>,
     /// Whether the peer is an archive that lacks archived entries, and so does not stand for another archive.
     is_archive_incomplete: bool,
-    pub has_followed: bool,
+    has_followed: bool,
     /// In a live session, whether a local peer downloaded the relay data at the last poll.
     was_delegating: bool,
     /// In a single meeting, the local peer that has downloaded the relay data at any time since its start.
@@ -56,6 +61,7 @@ impl CrewRole {
             self.has_started = true;
         } else if !self.has_started {
             self.has_started = self.elect_leader(inputs, channel);
+            self.was_level = is_crew_level(inputs);
         } else if let Some(deadline_ms) = self.check_silence(inputs, &channel.link) {
             channel.wait_until(deadline_ms, inputs.now);
         }
@@ -68,30 +74,53 @@ impl CrewRole {
             // The earlier rounds have left out the requests that the leader was to make.
             peer.news_count += u64::from(std::mem::take(&mut self.was_delegating));
         }
-        self.has_started
+        self.has_started && !self.poll_forwarding(inputs, peer, channel)
+    }
+
+    /// Whether the first request waits until the crew has the state transfer that another session has just brought. The
+    /// request would leave out the boards of the members that are behind, and each would then download its own transfer.
+    fn poll_forwarding(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) -> bool {
+        if !self.was_level || !self.is_leading() || peer.inventory.is_some() || is_crew_level(inputs) {
+            return false;
+        }
+        let start_ms = *self.unlevel_since_ms.get_or_insert(inputs.now.monotonic_ms);
+        channel.wait_until(start_ms + inputs.get_tuning().fetch.crew_level_timeout_ms, inputs.now)
+    }
+
+    /// Whether a leader's download has brought all that the archive had when this session was dialed. A lost packet can
+    /// delay one handshake of a crew until the archive has answered another.
+    pub fn is_served_by_leader(&self, Inputs { state, config, .. }: &Inputs<'_>, peer: &Peer) -> bool {
+        let dial_s = peer.hello.as_ref().map(|hello| hello.time_s.saturating_sub(config.dial_ms / 1_000));
+        self.has_followed
+            && dial_s.zip(state.get_current_archive_time()).is_some_and(|(dial_s, archive_time)| {
+                archive_time.archive == config.peer && archive_time.time_s >= dial_s
+            })
     }
 
     fn has_complete_archive(&self, inputs: &Inputs<'_>) -> bool {
         inputs.config.is_peer_archive && !self.is_archive_incomplete
     }
 
-    /// Withdraws the claim of a leader whose uplink is silent. Returns when to check again, while it leads.
+    /// Announces whether the uplink of a leader is silent. Returns when to check again, while it is not.
     pub fn check_silence(&mut self, inputs: &Inputs<'_>, link: &Link) -> Option<u64> {
-        let (_, since_ms) = self.phase.filter(|(phase, _)| *phase == Phase::Downloading)?;
+        let (phase, since_ms) = self.phase.filter(|_| self.is_leading())?;
+        let start_ms = if phase == Phase::Downloading { since_ms } else { 0 };
         let deadline_ms =
-            link.get_last_received_ms().max(since_ms) + inputs.get_tuning().fetch.leader_silence_ms;
-        if inputs.now.monotonic_ms < deadline_ms {
-            return Some(deadline_ms);
-        }
-        self.set_phase(None, inputs);
-        None
+            link.get_last_received_ms().max(start_ms) + inputs.get_tuning().fetch.stalled_claim_ms;
+        let is_silent = inputs.now.monotonic_ms >= deadline_ms;
+        self.set_phase(Some(if is_silent { Phase::Stalled } else { Phase::Downloading }), inputs);
+        (!is_silent).then_some(deadline_ms)
     }
 
     /// Lets the followers go on.
     pub fn finish_download(&mut self, inputs: &Inputs<'_>) {
-        if self.phase.is_some_and(|(phase, _)| phase == Phase::Downloading) {
+        if self.is_leading() {
             self.set_phase(Some(Phase::Served), inputs);
         }
+    }
+
+    fn is_leading(&self) -> bool {
+        matches!(self.phase, Some((Phase::Downloading | Phase::Stalled, _)))
     }
 
     /// The local peers whose boards this device downloads: all if it relays, and otherwise those that wait for it.
@@ -141,7 +170,13 @@ impl CrewRole {
             Some(Phase::Claimed) => member.peer < inputs.state.device(),
             _ => false,
         };
-        if crew.members.iter().any(is_leader) {
+        let has_leader = crew.members.iter().any(is_leader);
+        let is_stalled = !has_leader
+            && crew.members.iter().any(|member| get_phase(member, inputs) == Some(Phase::Stalled));
+        self.stall_start_ms = is_stalled.then(|| self.stall_start_ms.unwrap_or(now.monotonic_ms));
+        let takeover_ms =
+            self.stall_start_ms.map_or(0, |start_ms| channel.poll_takeover_ms(start_ms, inputs));
+        if has_leader || channel.wait_until(takeover_ms, now) {
             if self.set_phase(Some(Phase::Following), inputs) {
                 self.has_followed = true;
                 inputs.hub.count_path(ProtocolPath::LeaderFollowed);
@@ -204,6 +239,13 @@ const MIN_LEADER_BUDGET_BYTES: u64 = 256 << 20;
 /// Whether crew mates may leave the relay data to this device.
 fn can_relay_for_crew(inputs: &Inputs<'_>) -> bool {
     inputs.is_relaying() && inputs.state.settings().relay_budget_bytes >= MIN_LEADER_BUDGET_BYTES
+}
+
+/// Whether this device can give each local peer the entries that it shows and that peer does not.
+fn is_crew_level(inputs: &Inputs<'_>) -> bool {
+    let state = inputs.state;
+    let members = collect_crew(inputs).members;
+    members.iter().all(|member| state.visible().difference(&member.peer_visible).is_subset(state.whole()))
 }
 
 fn collect_crew(inputs: &Inputs<'_>) -> Crew {

@@ -34,10 +34,13 @@ impl FinalCheck {
         let is_stale = self.check_count == 0 && inputs.state.snapshot_needs().has_begun_rebase();
         // The replacements can have lacked an untranslated entry, or have been staged in an earlier meeting.
         let is_provisional = inputs.state.has_provisional_boards();
+        // The archive can have planned its response before it showed the upload. On a local link, a check costs little.
+        let may_lack_repairs = self.check_count == 0 && counts.1 > 0 && !channel.link.is_uplink();
+        let is_forced = is_stale || is_provisional || may_lack_repairs;
         let is_due = Self::is_needed(inputs)
             && !channel.lifecycle.is_complete()
             && self.check_count < MAX_CHECK_COUNT
-            && self.counts.take_if(|earlier| is_stale || is_provisional || *earlier != counts).is_some();
+            && self.counts.take_if(|earlier| is_forced || *earlier != counts).is_some();
         self.check_count += u32::from(is_due);
         is_due
     }

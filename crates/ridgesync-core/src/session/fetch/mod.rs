@@ -42,7 +42,7 @@ use self::turns::{get_turn_kind, release_turn, take_turn};
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::hub::TurnKind;
-use super::streams::{CREW_BOARDS, CUSTODY, Priority, UPLOAD};
+use super::streams::{CREW_BOARDS, CUSTODY, MAX_REPLICATED_COUNT, Priority, UPLOAD};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
@@ -55,6 +55,8 @@ pub(super) struct Fetch {
     streams: BTreeMap<Stream, OpenStream>,
     /// The streams that have ended, until their deliveries are in the view.
     ended: Vec<(Stream, OpenStream)>,
+    /// Set by the first request.
+    is_peer_archive: bool,
     rounds: [Option<Round>; 3],
     /// Whether a round of each kind has ever had nothing left to ask for.
     has_finished: [bool; 3],
@@ -138,6 +140,8 @@ impl Fetch {
             Some(ACTIVE) => Download::ActiveBoards,
             // The requested steps do not cover the boards that these streams would activate.
             Some(SNAPSHOTS | GAPS) if self.streams.contains_key(&ACTIVE) => Download::ActiveBoards,
+            // Some upload is always open on a busy archive, and each of its views must have all repairs.
+            Some(CUSTODY | UNARCHIVED) if is_archive && !self.is_peer_archive => Download::Idle,
             Some(stream) if is_archive || stream.is_urgent() => Download::Other,
             _ => Download::Idle,
         }
@@ -157,7 +161,11 @@ impl Fetch {
         {
             return Ok(());
         }
+        let had_data = open.has_data;
         open.receive_response((stream, response), inputs, peer, channel)?;
+        if stream == CUSTODY && inputs.state.role().is_archive() && inputs.config.is_peer_archive {
+            withhold_entries(open, had_data, inputs, channel);
+        }
         if open.outcome.has_more.is_some() {
             channel.link.end_response();
             // The steps that wait for any response to end do so also if this one began in the same call.
@@ -386,6 +394,13 @@ impl Fetch {
         {
             return Vec::new();
         }
+        // Nor must those that wait for the rest of the peer's directory, which follows all entries and snapshots.
+        if let Some(listing_ms) = self.rounds[index].as_ref().and_then(|round| round.next_listing_ms)
+            && peer.has_partial_directory()
+            && channel.wait_until(listing_ms, inputs.now)
+        {
+            return Vec::new();
+        }
         self.awaited_turns[index] = None;
         let followers = crew.list_followers(inputs);
         let mut deferred_boards = BoardSet::default();
@@ -440,6 +455,8 @@ impl Fetch {
         let round = self.rounds[index].as_mut().expect("the caller has started the round");
         let awaits_directory = index == RELAY && is_allowed(NAMES) && peer.has_partial_directory();
         round.is_listed = peer.inventory.is_some() && deferred_boards.is_empty() && !awaits_directory;
+        round.next_listing_ms =
+            awaits_directory.then(|| inputs.now.monotonic_ms + inputs.get_tuning().turns.check_interval_ms);
         requests
     }
 
@@ -483,6 +500,7 @@ impl Fetch {
             _ => (stream == REFILL).then_some(ProtocolPath::RefillCarried),
         };
         path.into_iter().for_each(|path| inputs.hub.count_path(path));
+        self.is_peer_archive = inputs.config.is_peer_archive;
         self.streams.insert(stream, OpenStream::new(request.clone(), inputs.view.clone()));
     }
 
@@ -528,7 +546,9 @@ impl Fetch {
     ) {
         let (state, before) = (inputs.state, &open.view.0);
         let Outcome { has_more, is_cancelled, is_obsolete, is_stale, ref reached, .. } = open.outcome;
-        self.rounds.iter_mut().flatten().for_each(|round| round.is_listed = false);
+        for round in self.rounds.iter_mut().flatten() {
+            (round.is_listed, round.next_listing_ms) = (false, None);
+        }
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
         let has_new_data = match &open.request {
             // Pieces that the replica has dropped again would be asked for without end.
@@ -622,6 +642,22 @@ impl Fetch {
                 link.asked_boards = round.renewed_demand.needed_boards.clone();
             }
         });
+    }
+}
+
+/// Makes this archive show another's response at its end, if that can have the other's repairs. They come last, so it would
+/// otherwise repeat them all.
+fn withhold_entries(open: &OpenStream, had_data: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
+    let Request::Entries(request) = &open.request else { return };
+    if had_data && open.outcome.has_more.is_some() {
+        channel.deliveries.push(Delivery::Withheld(inputs.config.peer, DotSet::new()));
+    } else if open.has_data
+        && !had_data
+        && !channel.link.is_uplink()
+        && request.dots.count_dots() <= MAX_REPLICATED_COUNT
+        && !request.dots.select_device(inputs.config.peer).is_empty()
+    {
+        channel.deliveries.push(Delivery::Withheld(inputs.config.peer, request.dots.set.clone()));
     }
 }
 

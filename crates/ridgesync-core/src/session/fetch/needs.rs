@@ -37,6 +37,8 @@ pub struct Round {
     pub renewed_demand: Demand,
     /// Whether the needs have been listed since the round's start and the end of its last response.
     pub is_listed: bool,
+    /// While the round waits for the peer's directory: when it lists the needs again, unless a response ends before.
+    pub next_listing_ms: Option<u64>,
     /// Whether the meeting's final check needs a request on the active boards.
     pub is_check_due: bool,
     pub asked: BTreeMap<Stream, Asked>,

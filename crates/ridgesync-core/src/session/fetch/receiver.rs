@@ -6,10 +6,10 @@ use super::slices::SliceReceiver;
 use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
-use crate::codec::decode_dot_set;
+use crate::codec::{References, decode_dot_set};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
-use crate::session::frames::{EntryReader, read_references};
+use crate::session::frames::{EntryReader, SlotReferences, read_references};
 use crate::session::names::decode_labels;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
@@ -23,6 +23,8 @@ pub struct OpenStream {
     pub view: View,
     receiver: Receiver,
     whole_entries: EntryReader,
+    /// Whether those that precede the header refer to entries of this device's log.
+    has_references: bool,
     /// Whether any entries or slots have arrived.
     pub has_data: bool,
     pub received: Received,
@@ -61,6 +63,7 @@ impl OpenStream {
             view,
             receiver,
             whole_entries,
+            has_references: false,
             has_data: false,
             received: Received::default(),
             was_local: false,
@@ -107,6 +110,7 @@ impl OpenStream {
         let uses_dictionary = match &self.receiver {
             Receiver::Steps(receiver) => receiver.uses_dictionary,
             Receiver::Transfer(receiver) => receiver.uses_dictionary,
+            Receiver::None => self.has_references,
             _ => false,
         };
         match self.receive_content((stream, response), inputs, peer, channel) {
@@ -152,15 +156,18 @@ impl OpenStream {
                 expect_entries(request, steps.entry_count, channel);
                 *receiver = Receiver::Steps(Box::new(StepReceiver::new(steps, request, state)?));
             }
+            (Response::References(dots), Request::CatchUp(_), Receiver::None) => {
+                (self.whole_entries, self.has_references) =
+                    (EntryReader::new(load_references(&dots, inputs)?), true);
+            }
             (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, transfer.entry_count, channel);
-                if !transfer.referenced_dots.is_empty() {
-                    let dots = decode_dot_set(&transfer.referenced_dots, &DotSet::new())?;
-                    self.whole_entries = EntryReader::new(read_references(inputs.store, &dots)?);
-                }
+                let references = load_references(&transfer.referenced_dots, inputs)?;
                 let started = TransferReceiver::new(transfer, request, (state, inputs), channel)?;
-                *receiver =
-                    Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
+                let mut started = started.ok_or(SessionError::UnexpectedResponse(stream.0))?;
+                *started.get_references() = SlotReferences::new(&references);
+                (self.whole_entries, *receiver) =
+                    (EntryReader::new(references), Receiver::Transfer(Box::new(started)));
             }
             (Response::Snapshots(run), Request::Snapshots(request), receiver) => {
                 let is_from_holder =
@@ -198,6 +205,11 @@ impl OpenStream {
             (Response::Entries(frame), Request::Entries(_), _)
             | (Response::Entries(frame), Request::CatchUp(_), Receiver::None | Receiver::Transfer(_)) => {
                 let entries = self.whole_entries.decode_frame(&frame, channel)?;
+                if let Receiver::Transfer(receiver) = &mut self.receiver
+                    && let Some(references) = receiver.get_references()
+                {
+                    references.add_entries(&entries);
+                }
                 channel.deliver_entries(entries, stream.is_urgent());
             }
             (Response::StepEntries(frame), _, Receiver::Steps(receiver)) => {
@@ -214,7 +226,7 @@ impl OpenStream {
                 receiver.receive_heads(rows)?
             }
             (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
-                receiver.receive_slots(&frame)?
+                receiver.receive_slots(&frame, channel)?
             }
             (Response::Names(bytes), request @ (Request::Names(_) | Request::Renames(_)), _) => {
                 let mut labels = decode_labels(&bytes)?;
@@ -227,6 +239,11 @@ impl OpenStream {
         }
         Ok(())
     }
+}
+
+/// The entries of `encoded_dots`, which may be empty.
+fn load_references(encoded_dots: &[u8], inputs: &Inputs<'_>) -> Result<References, SessionError> {
+    Ok(read_references(inputs.store, &decode_dot_set(encoded_dots, &DotSet::new())?)?)
 }
 
 fn expect_entries(request: &CatchUp, entry_count: u64, channel: &mut Channel) {

@@ -1,12 +1,14 @@
 //! The requests for what this device's own boards need. They are functions of the state and of the round so far.
 
 use super::needs::{
-    ACTIVE, CREW_BOARDS, CUSTODY, GAPS, MAX_REQUEST_COUNT, OWN_ENTRIES, RequestContext, SNAPSHOTS,
+    ACTIVE, CREW_BOARDS, CUSTODY, GAPS, MAX_REPLICATED_COUNT, MAX_REQUEST_COUNT, OWN_ENTRIES, RequestContext,
+    SNAPSHOTS,
 };
 use super::neighborhood::request_neighborhood;
 use crate::session::channel::Inputs;
 use crate::session::hub::LinkState;
 use crate::session::sets::encode_heads;
+use crate::session::snapshot_hashes::list_staged_hashes;
 use crate::session::wire::{
     ActiveBoards, CatchUp, Entries, Purpose, Request, Snapshots, Stream, TransferSets,
 };
@@ -16,6 +18,10 @@ use crate::{BoardSet, DotSet};
 /// After this many state transfers were overtaken before their end, a tablet asks for steps, which keep what arrives.
 const MAX_LOST_TRANSFER_COUNT: u32 = 2;
 
+/// A long catch-up waits for an upload of up to this many entries that another archive has confirmed and not passed on. Without
+/// them it could be no state transfer, and would take three times the bytes.
+const MAX_REPEATED_UPLOAD_COUNT: u64 = 16_384;
+
 /// The next request on the urgent `stream`, if the peer has anything to add to it.
 pub fn create_urgent_request(stream: Stream, context: &RequestContext<'_>) -> Option<Request> {
     let RequestContext { inputs: Inputs { state, .. }, peer, round, .. } = *context;
@@ -24,10 +30,13 @@ pub fn create_urgent_request(stream: Stream, context: &RequestContext<'_>) -> Op
     };
     if state.role().is_archive() {
         let inventory = peer.inventory.as_ref().filter(|_| stream == CUSTODY)?;
-        let shown = inventory.stored.difference(&inventory.archived).intersection(&peer.visible);
+        let mut missing = inventory.stored.intersection(&peer.visible).difference(state.whole());
+        if missing.count_dots() > get_max_custody_count(context) {
+            missing = missing.difference(&inventory.archived);
+        }
         // A response on the peer's boards waits only for an open request, and the next round starts one poll too late for that.
         let has_news = round.news_count != peer.news_count;
-        return request_entries(shown.difference(state.whole()), u64::MAX)
+        return request_entries(missing, u64::MAX)
             .filter(|request| round.is_due(stream) || (has_news && keep_if_new(request)));
     }
     let has_snapshots = context.has_active_response() && !context.is_open(SNAPSHOTS);
@@ -69,6 +78,17 @@ pub fn create_urgent_request(stream: Stream, context: &RequestContext<'_>) -> Op
         }
         _ => None,
     }
+}
+
+/// Up to this many entries that the peer shows and this archive lacks, the request on `CUSTODY` includes the archived ones.
+fn get_max_custody_count(context: &RequestContext<'_>) -> u64 {
+    let RequestContext { inputs, peer, link, .. } = *context;
+    if inputs.config.is_peer_archive {
+        return if link.is_uplink() { 0 } else { MAX_REPLICATED_COUNT };
+    }
+    let is_long =
+        inputs.state.archived().difference(&peer.visible).count_dots() >= inputs.get_tuning().min_long_span;
+    if is_long { MAX_REPEATED_UPLOAD_COUNT } else { 0 }
 }
 
 pub fn collect_boards<'a>(members: impl IntoIterator<Item = &'a LinkState>) -> BoardSet {
@@ -320,6 +340,10 @@ pub fn request_snapshots(
             held_boards: held.0.into(),
             resume_ids: boards.intersection(&partial).iter().filter_map(get_resume_id).collect(),
             byte_limit,
+            staged_hashes: list_staged_hashes(
+                state,
+                &boards.intersection(&state.snapshot_needs().list_needed_snapshots()),
+            ),
             replaces_newer: false,
         })
     })

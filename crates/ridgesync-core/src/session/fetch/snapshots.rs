@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crate::codec::TransferContext;
 use crate::items::{BoardMap, BoardState};
+use crate::session::channel::Channel;
 use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{Frame, SnapshotRun};
@@ -83,8 +84,8 @@ impl SnapshotReceiver {
         Ok(())
     }
 
-    pub fn receive_slots(&mut self, frame: &Frame) -> Result<(), DecodeError> {
-        let decoded = self.reader.decode_frame(frame)?;
+    pub fn receive_slots(&mut self, frame: &Frame, channel: &Channel) -> Result<(), DecodeError> {
+        let decoded = self.reader.decode_frame(frame, channel)?;
         let mut differences = decoded.difference.iter().peekable();
         let is_reached =
             |(board, _): &mut (BoardId, Piece)| decoded.next.as_ref().is_none_or(|next| *board <= next.board);

@@ -115,7 +115,7 @@ impl StepReceiver {
             Frame::Compact(bytes) => {
                 let create_decoder = || {
                     channel.codec.create_decoder(
-                        &create_stream_context(&self.base, &self.scope),
+                        &create_stream_context(&self.base, &self.scope, channel.lexicons.list_own()),
                         self.dictionary.take(),
                     )
                 };

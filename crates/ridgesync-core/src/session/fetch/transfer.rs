@@ -4,16 +4,20 @@ use crate::codec::{SlotPosition, TransferContext};
 use crate::items::{BoardMap, Overlap};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::config::SessionError;
-use crate::session::frames::SlotReader;
+use crate::session::frames::{SlotReader, SlotReferences};
 use crate::session::sets::decode_heads;
 use crate::session::wire::{CatchUp, Frame, Purpose, Transfer};
 use crate::state::{HeadSummary, State, StateTransfer};
 use crate::{BoardSet, DecodeError, Delivery, DotSet};
 
+/// If this device has shown more of a transfer's entries since its request, it drops the transfer and asks again.
+const MAX_LATE_COUNT: u64 = 8_192;
+
 pub struct TransferReceiver {
     pub uses_dictionary: bool,
     reader: SlotReader,
-    overlap: Overlap,
+    /// The entries that the slots include although this device shows them.
+    overlaps: Vec<Overlap>,
     transfer_id: u64,
     cut: DotSet,
     scope: BoardSet,
@@ -32,17 +36,29 @@ impl TransferReceiver {
         channel: &mut Channel,
     ) -> Result<Option<Self>, SessionError> {
         let Purpose::Active(active) = &request.purpose else { return Ok(None) };
-        let Transfer { sets, start, stamp, uses_dictionary, .. } = header;
+        let Transfer { mut sets, start, stamp, uses_dictionary, .. } = header;
         if !sets.base.is_subset(&sets.cut) || !sets.archived.is_subset(&sets.cut) {
             return Err(DecodeError::Malformed(
                 "a transfer's cut does not contain its base and its archived part",
             )
             .into());
         }
-        let (overlap, dictionary) = match &header.shared {
-            Some(shared) => read_overlap(&sets.base.difference(&shared.base), state, inputs)?,
-            None => (Overlap::default(), state.boards().clone()),
-        };
+        let (mut overlaps, mut dictionary) = (Vec::new(), state.boards().clone());
+        if let Some(shared) = &header.shared {
+            let overlap;
+            (overlap, dictionary) =
+                read_overlap(&sets.base.difference(&shared.base), &sets.scope, state, inputs)?;
+            overlaps.push(overlap);
+        }
+        // The archive can have got entries that this device has committed or received since the request.
+        let late = sets.archived.difference(&sets.base).intersection(inputs.state.visible());
+        if start == SlotPosition::default()
+            && (1..=MAX_LATE_COUNT).contains(&late.count_dots())
+            && late.is_subset(inputs.state.whole())
+        {
+            overlaps.push(read_overlap(&late, &sets.scope, inputs.state, inputs)?.0);
+            sets.base = sets.base.union(&late).into();
+        }
         let (scope, shown) = header
             .shared
             .as_ref()
@@ -56,6 +72,7 @@ impl TransferReceiver {
             boards: scope.iter().collect(),
             dictionary_boards: scope.intersection(shown).iter().filter(|_| uses_dictionary).collect(),
             start: start.clone(),
+            ..TransferContext::default()
         };
         let transfer = StateTransfer {
             summary: HeadSummary { dominated, heads: decode_heads(&header.heads, &sets.cut)?, stamp },
@@ -72,7 +89,7 @@ impl TransferReceiver {
         let receiver = Self {
             uses_dictionary,
             reader: SlotReader::new(context, dictionary),
-            overlap,
+            overlaps,
             transfer_id: transfer.compute_id(),
             cut: transfer.cut.clone(),
             scope: transfer.scope.clone(),
@@ -86,6 +103,11 @@ impl TransferReceiver {
         Ok(Some(receiver))
     }
 
+    /// The entries that the slots will refer to, if any.
+    pub fn get_references(&mut self) -> &mut Option<SlotReferences> {
+        &mut self.reader.references
+    }
+
     /// Returns the cut and the scope after the last piece.
     pub fn receive_slots(
         &mut self,
@@ -96,9 +118,9 @@ impl TransferReceiver {
             .position
             .take()
             .ok_or(DecodeError::Malformed("slots follow the last piece of a transfer"))?;
-        let mut piece = self.reader.decode_frame(frame)?;
+        let mut piece = self.reader.decode_frame(frame, channel)?;
         piece.difference.retain(|(board, _)| self.scope.contains(*board));
-        self.overlap.subtract_from(&mut piece.difference);
+        self.overlaps.iter().for_each(|overlap| overlap.subtract_from(&mut piece.difference));
         if piece.next.as_ref().is_some_and(|next| *next < start) {
             return Err(DecodeError::Malformed("a piece of a transfer ends before its start"));
         }
@@ -117,17 +139,21 @@ impl TransferReceiver {
     }
 }
 
-/// The overlap of the entries `dots`, which `state` shows, and the dictionary for it.
+/// The overlap on `scope` of the entries `dots`, which `state` shows, and the dictionary for it.
 fn read_overlap(
     dots: &DotSet,
+    scope: &BoardSet,
     state: &State,
     inputs: &Inputs<'_>,
 ) -> Result<(Overlap, BoardMap), SessionError> {
     let mut entries = Vec::new();
     inputs.store.scan_dots(dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
     if entries.len() as u64 != dots.count_dots() || !dots.is_subset(state.visible()) {
-        return Err(DecodeError::Malformed("a shared transfer repeats entries that the log lacks").into());
+        return Err(DecodeError::Malformed("a transfer repeats entries that the log lacks").into());
     }
     entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-    Ok(Overlap::new(&entries, state.boards()))
+    // The scope can have boards of the crew, to which this device forwards the transfer.
+    let mut boards = state.boards().clone();
+    scope.iter().for_each(|board| _ = boards.entry(board).or_default());
+    Ok(Overlap::new(&entries, &boards))
 }

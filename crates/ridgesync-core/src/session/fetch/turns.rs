@@ -19,7 +19,13 @@ pub fn get_turn_kind(stream: Stream) -> TurnKind {
 /// Whether the session has the turn `kind`. If not, it is polled again when that may have changed.
 pub fn take_turn(kind: TurnKind, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
     let now_ms = inputs.now.monotonic_ms;
-    let result = inputs.hub.lock_scheduler().request_turn(inputs.hub.id, kind, now_ms);
+    let mut scheduler = inputs.hub.lock_scheduler();
+    let silence_start_ms =
+        scheduler.find_holder_silence_ms(inputs.hub.id, kind).filter(|_| channel.link.is_uplink());
+    let takeover_ms = silence_start_ms.map_or(0, |start_ms| {
+        channel.poll_takeover_ms(start_ms + inputs.get_tuning().link.silence_probe_delay_ms, inputs)
+    });
+    let result = scheduler.request_turn(inputs.hub.id, kind, takeover_ms, now_ms);
     match result {
         Ok(true) => inputs.hub.count_path(ProtocolPath::TurnTakenOver),
         Ok(false) => {}

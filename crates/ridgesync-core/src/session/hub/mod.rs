@@ -1,7 +1,9 @@
 //! What the sessions of one device share.
 
 mod large_pieces;
+mod lexicons;
 mod paths;
+mod recent_views;
 mod repair_claims;
 mod reported_boards;
 mod reservation;
@@ -15,7 +17,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(super) use self::large_pieces::{LargePiece, LargePieces};
+pub(super) use self::lexicons::LastTraining;
+use self::lexicons::LexiconCache;
 pub use self::paths::ProtocolPath;
+pub(super) use self::recent_views::RecentView;
+use self::recent_views::RecentViews;
 pub(super) use self::repair_claims::RepairClaims;
 use self::reported_boards::ReportedBoards;
 use self::reservation::PlannedBytes;
@@ -26,7 +32,8 @@ pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
 use self::visible_bounds::VisibleBounds;
 use super::history::SharedHistory;
-use crate::DotSet;
+use super::link::RateMeter;
+use crate::{DeviceId, DotSet};
 
 /// Coordinates the sessions of one device. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -35,19 +42,24 @@ pub struct Hub(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     last_session_id: AtomicU64,
+    session_count: AtomicU64,
     /// On an archive, the visible cut of the peer of each session with another archive.
     archive_cuts: Mutex<BTreeMap<u64, DotSet>>,
     scheduler: Mutex<Scheduler>,
-    history: Mutex<SharedHistory>,
+    history: SharedHistory,
     unarchived_index: Mutex<UnarchivedIndex>,
     visible_bounds: Mutex<VisibleBounds>,
     repair_claims: Mutex<RepairClaims>,
+    recent_views: Mutex<RecentViews>,
     transfer_groups: Mutex<TransferGroups>,
     reported_boards: Mutex<ReportedBoards>,
     /// Of the responses of relay data, and of those on the peers' active boards.
     planned_bytes: PlannedBytes,
     catch_up_bytes: PlannedBytes,
     large_pieces: LargePieces,
+    lexicons: Mutex<LexiconCache>,
+    /// For each peer, the unfinished measurement that its next session continues.
+    partial_measurements: Mutex<BTreeMap<DeviceId, RateMeter>>,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
 
@@ -64,6 +76,7 @@ impl Hub {
 
     pub(super) fn register(&self) -> Registration {
         let id = self.0.last_session_id.fetch_add(1, Ordering::Relaxed) + 1;
+        self.0.session_count.fetch_add(1, Ordering::Relaxed);
         Registration { hub: self.clone(), id }
     }
 }
@@ -84,8 +97,8 @@ impl Registration {
         lock(&self.hub.0.archive_cuts)
     }
 
-    pub fn lock_history(&self) -> MutexGuard<'_, SharedHistory> {
-        lock(&self.hub.0.history)
+    pub fn get_history(&self) -> &SharedHistory {
+        &self.hub.0.history
     }
 
     pub fn lock_unarchived_index(&self) -> MutexGuard<'_, UnarchivedIndex> {
@@ -100,8 +113,33 @@ impl Registration {
         lock(&self.hub.0.repair_claims)
     }
 
+    pub fn lock_recent_views(&self) -> MutexGuard<'_, RecentViews> {
+        lock(&self.hub.0.recent_views)
+    }
+
+    /// The number of the device's sessions, this one included.
+    pub fn count_sessions(&self) -> u64 {
+        self.hub.0.session_count.load(Ordering::Relaxed)
+    }
+
     pub fn lock_transfer_groups(&self) -> MutexGuard<'_, TransferGroups> {
         lock(&self.hub.0.transfer_groups)
+    }
+
+    pub fn get_partial_measurement(&self, peer: DeviceId) -> RateMeter {
+        lock(&self.hub.0.partial_measurements).get(&peer).copied().unwrap_or_default()
+    }
+
+    pub fn set_partial_measurement(&self, peer: DeviceId, meter: Option<RateMeter>) {
+        let mut measurements = lock(&self.hub.0.partial_measurements);
+        match meter {
+            Some(meter) => measurements.insert(peer, meter),
+            None => measurements.remove(&peer),
+        };
+    }
+
+    pub fn lock_lexicons(&self) -> MutexGuard<'_, LexiconCache> {
+        lock(&self.hub.0.lexicons)
     }
 
     pub fn lock_reported_boards(&self) -> MutexGuard<'_, ReportedBoards> {
@@ -136,6 +174,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.hub.0.session_count.fetch_sub(1, Ordering::Relaxed);
         self.lock_archive_cuts().remove(&self.id);
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);

@@ -48,6 +48,8 @@ define_paths! {
     BaseMismatch = "base_mismatch",
     /// A frame referred to boards or entries that this device lacks, so its content was requested again.
     DictionaryFailed = "dictionary_failed",
+    /// An archive trained a new lexicon.
+    LexiconTrained = "lexicon_trained",
     /// A long set was sent in parts.
     SetInParts = "set_in_parts",
     /// A peer no longer had the history that the active boards lack.
@@ -58,7 +60,9 @@ define_paths! {
     NeighborhoodCompleted = "neighborhood_completed",
     /// An archive sent repairs ahead of a response.
     LeadingRepairs = "leading_repairs",
-    /// An archive left repairs out of a response.
+    /// A request waited while the sessions of an archive handed a backlog of repairs to their tablets.
+    RepairsDivided = "repairs_divided",
+    /// An archive's response ended at an earlier view, since later repairs were not archived.
     RepairsDeferred = "repairs_deferred",
     /// Relay data was left out, since the peer would hold too much of it back.
     BacklogWithheld = "backlog_withheld",

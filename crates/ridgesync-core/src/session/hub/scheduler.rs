@@ -34,6 +34,8 @@ pub struct LinkState {
     pub round_trip_ms: u64,
     /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
     pub is_peer_behind: bool,
+    /// In a live session with a tablet that is nearer to an archive, the entries below the relay floor of that path.
+    pub upstream_floor_count: Option<u64>,
     /// By [`TurnKind`].
     pub turns: [Turn; 5],
     /// On an uplink, this device's download.
@@ -95,9 +97,11 @@ impl Scheduler {
         let before = link.clone();
         update(link);
         self.claim_number = self.claim_number.wrapping_add(u32::from(link.claim != before.claim));
-        // Only a session that waits for a turn or follows a claim reads the rows without cause of its own.
+        // Only a session that waits for a turn or follows a claim or a floor reads the rows without cause of its own.
         let has_changed = *link != before;
-        let has_reader = link.claim != before.claim || self.has_reader(id);
+        let has_floor_changed =
+            link.upstream_floor_count.unwrap_or(0) != before.upstream_floor_count.unwrap_or(0);
+        let has_reader = link.claim != before.claim || has_floor_changed || self.has_reader(id);
         self.version += u64::from(has_changed && has_reader);
     }
 
@@ -123,16 +127,28 @@ impl Scheduler {
         }
     }
 
+    /// If session `id` lacks the turn `kind` and others hold it, the time since which all of those have been silent.
+    pub fn find_holder_silence_ms(&self, id: u64, kind: TurnKind) -> Option<u64> {
+        let holders = self.list_rivals(id, kind).filter(|_| self.get_turn_start_ms(id, kind).is_none());
+        holders.filter_map(|(id, _)| Some(self.get_turn_start_ms(id, kind)?.max(self.activity[&id].0))).max()
+    }
+
     /// Gives session `id` the turn `kind` if it is free, and returns whether another holder is silent. Otherwise
-    /// returns the time at which to ask again.
-    pub fn request_turn(&mut self, id: u64, kind: TurnKind, now_ms: u64) -> Result<bool, u64> {
+    /// returns the time at which to ask again. A silent holder keeps the turn at least until `takeover_ms`.
+    pub fn request_turn(
+        &mut self,
+        id: u64,
+        kind: TurnKind,
+        takeover_ms: u64,
+        now_ms: u64,
+    ) -> Result<bool, u64> {
         let since_ms = match self.links.get(&id).map(|link| link.turns[kind as usize]) {
             None | Some(Turn::Holding(_)) => return Ok(false),
             Some(Turn::Waiting(since_ms, _)) => since_ms,
             Some(Turn::Idle) => now_ms,
         };
         let get_deadline_ms = |(other_id, turn): (u64, Turn)| match turn {
-            Turn::Holding(start_ms) => Some(self.get_stall_ms(other_id, start_ms)),
+            Turn::Holding(start_ms) => Some(self.get_stall_ms(other_id, start_ms).max(takeover_ms)),
             Turn::Waiting(other_since_ms, polled_ms) if (other_since_ms, other_id) < (since_ms, id) => {
                 Some(polled_ms.max(self.last_release_ms) + self.durations.waiter_lifetime_ms)
             }
@@ -209,7 +225,13 @@ impl Scheduler {
     /// This device's most advanced claim, with its number.
     pub fn get_claim(&self, now_ms: u64) -> (u32, Option<Claim>) {
         let claims = self.links.values().filter_map(|link| link.claim.as_ref());
-        let rank_claim = |claim: &&Claim| (claim.phase != Phase::Served, claim.phase as u8);
+        let rank_claim = |claim: &&Claim| match claim.phase {
+            Phase::Stalled => 0,
+            Phase::Served => 1,
+            Phase::Following => 2,
+            Phase::Claimed => 3,
+            Phase::Downloading => 4,
+        };
         let finished =
             self.finished_claim.as_ref().filter(|(_, end_ms)| now_ms < *end_ms).map(|(claim, _)| claim);
         (self.claim_number, claims.max_by_key(rank_claim).or(finished).cloned())
@@ -230,6 +252,12 @@ impl Scheduler {
 
     pub fn has_archive_link(&self) -> bool {
         self.links.values().any(|link| link.is_peer_archive)
+    }
+
+    /// The number of entries below the lowest relay floor of the paths to an archive, or 0 without any path.
+    pub fn find_upstream_floor_count(&self) -> u64 {
+        let get_count = |link: &LinkState| link.is_peer_archive.then_some(0).or(link.upstream_floor_count);
+        self.links.values().filter_map(get_count).min().unwrap_or(0)
     }
 
     pub fn count_local_links(&self) -> usize {
@@ -276,7 +304,7 @@ mod tests {
             let has_turn = [(0, 7), (1, 7), (2, 8)].map(|(id, board)| {
                 let peer_active = BoardSet::from_iter([BoardId(board)]);
                 scheduler.insert_link(id, LinkState { is_uplink, peer_active, ..LinkState::default() }, 0);
-                scheduler.request_turn(id, TurnKind::Relay, 0).is_ok()
+                scheduler.request_turn(id, TurnKind::Relay, 0, 0).is_ok()
             });
             assert_eq!(has_turn, expected, "is_gateway {is_gateway}, is_uplink {is_uplink}");
         }

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard, TryLockError, Weak};
 
+use crate::codec::Lexicon;
 use crate::session::wire::{Frame, Transfer};
 use crate::{BoardSet, DotSet};
 
@@ -18,6 +19,8 @@ struct OpenGroup {
     base_hash: u128,
     /// The boards of any member, and those of all.
     scopes: [BoardSet; 2],
+    /// The parts that all members have.
+    lexicon: Option<Lexicon>,
 }
 
 /// Each member holds one reference.
@@ -47,7 +50,7 @@ impl TransferGroups {
     pub fn join_group(
         &mut self,
         (base, base_hash): (DotSet, u128),
-        scope: &BoardSet,
+        (scope, lexicon): (&BoardSet, Option<Lexicon>),
         now_ms: u64,
     ) -> Arc<TransferGroup> {
         self.0.retain(|open| open.group.strong_count() > 0);
@@ -60,6 +63,8 @@ impl TransferGroups {
                 && let Some(group) = open.group.upgrade()
             {
                 open.scopes = [any, common];
+                let lexicons = open.lexicon.take().zip(lexicon).filter(|(own, other)| own.id() == other.id());
+                open.lexicon = lexicons.map(|(own, other)| own.truncate_parts(other.parts().len()));
                 return group;
             }
         }
@@ -73,15 +78,17 @@ impl TransferGroups {
             group: Arc::downgrade(&group),
             base_hash,
             scopes: [scope.clone(), scope.clone()],
+            lexicon,
         });
         group
     }
 
-    /// Returns the boards of any member and those of all, unless `group` is closed already. Later requests form another
+    /// Returns the boards of any member and those of all, with their common lexicon, unless `group` is closed already. Later requests form another
     /// group, since they must get what has arrived by then.
-    pub fn close_group(&mut self, group: &Arc<TransferGroup>) -> Option<[BoardSet; 2]> {
+    pub fn close_group(&mut self, group: &Arc<TransferGroup>) -> Option<([BoardSet; 2], Option<Lexicon>)> {
         let index = self.0.iter().position(|open| open.group.as_ptr() == Arc::as_ptr(group))?;
-        Some(self.0.swap_remove(index).scopes)
+        let OpenGroup { scopes, lexicon, .. } = self.0.swap_remove(index);
+        Some((scopes, lexicon))
     }
 }
 

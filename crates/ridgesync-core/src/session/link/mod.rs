@@ -1,5 +1,6 @@
 //! The class of a session's link, its window, and the timers that detect a silent peer.
 
+mod liveness;
 mod meter;
 mod probe;
 #[cfg(test)]
@@ -10,7 +11,9 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use self::meter::{MIN_LOCAL_BYTES_PER_S, RateMeter};
+use self::liveness::Liveness;
+use self::meter::MIN_LOCAL_BYTES_PER_S;
+pub use self::meter::RateMeter;
 use self::probe::Probe;
 use self::window::{Sample, Window};
 use super::config::SessionConfig;
@@ -70,10 +73,15 @@ pub struct Link {
     measured: Option<bool>,
     /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
     presumed: bool,
+    /// Whether the handshake had the round trip of a satellite link.
+    has_long_handshake: bool,
     /// The number of this device's links that count as local.
     pub local_link_count: usize,
     meter: RateMeter,
+    /// What earlier sessions with the peer have measured, if each had too little data.
+    pub earlier_meter: RateMeter,
     probe: Probe,
+    pub liveness: Liveness,
     /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
     working_ms: u64,
     /// The sum of all that was added to `working_ms`.
@@ -115,9 +123,12 @@ impl Link {
             declared: DeclaredClass::None,
             measured: None,
             presumed,
+            has_long_handshake: config.round_trip_ms >= durations.min_satellite_round_trip_ms,
             local_link_count: 0,
             meter: RateMeter::default(),
+            earlier_meter: RateMeter::default(),
             probe: Probe::default(),
+            liveness: Liveness::new(now_ms),
             working_ms: 0,
             total_working_ms: 0,
             is_limited_by_work: false,
@@ -174,6 +185,13 @@ impl Link {
     /// Adopts a measurement, and returns whether it is news.
     pub fn record_class(&mut self, is_uplink: bool) -> bool {
         self.measured.replace(is_uplink) != Some(is_uplink)
+    }
+
+    /// What the next session with the peer can continue, if this link is only presumed to be an uplink, and has a satellite's
+    /// round trip.
+    pub fn find_partial_measurement(&self) -> Option<RateMeter> {
+        let is_continued = self.presumed && self.has_long_handshake && self.get_known_class().is_none();
+        is_continued.then(|| self.meter.sum_parts(self.earlier_meter, &self.durations))
     }
 
     pub fn get_min_round_trip_ms(&self) -> u64 {
@@ -242,6 +260,7 @@ impl Link {
         );
         self.received_bytes += length as u64;
         self.last_received_ms = now_ms;
+        self.liveness.record_arrival(now_ms);
     }
 
     /// The byte count to acknowledge, if an acknowledgement is due. `is_urgent` says that an urgent response is open.
@@ -329,6 +348,7 @@ impl Link {
         self.working_ms -= working_ms;
         self.meter
             .record_ack(new_bytes, busy_ms - working_ms, &self.durations)
+            .or_else(|| self.find_partial_measurement()?.has_enough_samples(&self.durations).then_some(true))
             .filter(|is_uplink| self.record_class(*is_uplink))
     }
 
@@ -345,6 +365,17 @@ impl Link {
         // A request that starts late in a silence does not extend it.
         let max_silence_ms = self.durations.idle_keep_alive_interval_ms + self.durations.silence_margin_ms;
         (start_ms + silence_ms, silence_ms).min((self.last_received_ms + max_silence_ms, max_silence_ms))
+    }
+
+    /// The time at which the silence of an uplink needs a probe, unless it has had one.
+    pub fn get_silence_probe_ms(&self) -> Option<u64> {
+        let intervals_ms = (self.get_counted_round_trip_ms(), self.get_keep_alive_interval_ms());
+        self.liveness.get_probe_due_ms(intervals_ms, &self.durations).filter(|_| self.is_uplink())
+    }
+
+    /// The least round trip, for timers.
+    pub fn get_counted_round_trip_ms(&self) -> u64 {
+        self.min_round_trip_ms.min(self.durations.max_counted_round_trip_ms)
     }
 
     pub fn get_keep_alive_ms(&self) -> u64 {

@@ -153,3 +153,28 @@ fn a_declared_class_overrides_the_measurement_and_metered_overrides_local() {
     [DeclaredClass::Metered, DeclaredClass::Local].into_iter().for_each(|class| link.declare_class(class));
     assert!(link.is_known_uplink());
 }
+
+#[test]
+fn only_consecutive_slow_sessions_with_a_long_round_trip_add_up_to_an_uplink() {
+    // Each session has a round trip, and the time that each of its three frames takes beyond that.
+    let (slow, fast) = ((700, 200), (700, 2));
+    for (sessions, expected) in [
+        (vec![slow; 3], true),
+        ([slow, slow, fast].repeat(10), false),
+        ([slow, slow, (40, 200)].repeat(10), false),
+        (vec![(700, 60); 30], false),
+        (vec![(400, 200); 30], false),
+    ] {
+        let mut earlier_meter = RateMeter::default();
+        let is_uplink = sessions.iter().any(|&(round_trip_ms, frame_ms)| {
+            let mut link = Link { earlier_meter, ..create_link(true, round_trip_ms) };
+            (0..3).for_each(|_| link.record_write(FRAME_LENGTH as usize, true, 0));
+            for index in 1..=3 {
+                link.record_ack(index * FRAME_LENGTH, round_trip_ms + index * frame_ms);
+            }
+            earlier_meter = link.find_partial_measurement().unwrap_or_default();
+            link.is_known_uplink()
+        });
+        assert_eq!(is_uplink, expected, "sessions {sessions:?}");
+    }
+}

@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use super::memory::{CountedSource, limit_target, reserve_selection};
 use super::plan::Plan;
+use super::repair_wait::CutLimit;
 use super::shared_transfer::{awaits_uploads, encode_transfer, is_sharing_due, send_transfer};
 use super::source::Source;
 use super::steps::StepSource;
-use super::transfer::TransferSource;
+use super::transfer::{Receivers, TransferSource};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::hub::TransferGroup;
@@ -28,7 +29,7 @@ pub struct CatchUpReply {
 /// `None` while the transfer of `group` waits for uploads, or another session plans it.
 pub fn plan_catch_up(
     inputs: Inputs<'_>,
-    (request, group): (&CatchUp, Option<&Arc<TransferGroup>>),
+    (request, limit, group): (&CatchUp, &CutLimit, Option<&Arc<TransferGroup>>),
     peer: &Peer,
     channel: &Channel,
 ) -> Result<Option<CatchUpReply>, SessionError> {
@@ -43,7 +44,7 @@ pub fn plan_catch_up(
     if shared.as_ref().is_some_and(|(group, _)| awaits_uploads(&inputs, group)) {
         return Ok(None);
     }
-    let mut plan = Plan::new(inputs, request, peer)?;
+    let mut plan = Plan::new(inputs, (request, limit), peer)?;
     if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
         return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
     } else if let Some(started) = TransferSource::resume(&plan, channel)? {
@@ -58,7 +59,7 @@ pub fn plan_catch_up(
         {
             return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
         }
-        plan.repairs = Default::default();
+        plan.leading_repairs = DotSet::new();
     }
     plan_own_reply(plan, peer, channel).map(Some)
 }
@@ -95,7 +96,7 @@ fn plan_own_reply<'a>(
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
     if plan.are_snapshots_shorter(&selection, min_count.is_some()) {
-        let mut plan = Plan::new(inputs, plan.request, peer)?;
+        let mut plan = Plan::new(inputs, (plan.request, plan.limit), peer)?;
         plan.omit_aged_history();
         return plan_own_reply(plan, peer, channel);
     }
@@ -109,7 +110,7 @@ fn plan_own_reply<'a>(
     let reservation = reserve_selection(&plan, &selection);
     let mut reply = if uses_boards
         && min_count.is_some_and(|count| selection.entries.len() >= count as usize)
-        && let Some(started) = TransferSource::start(&plan, &mut selection, channel)?
+        && let Some(started) = TransferSource::start(&plan, &mut selection, Receivers::Requester, channel)?
     {
         create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)
     } else {

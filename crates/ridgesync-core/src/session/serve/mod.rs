@@ -5,6 +5,7 @@ mod catch_up;
 mod entries;
 mod memory;
 mod plan;
+mod repair_wait;
 mod repairs;
 mod reply;
 mod scheduler;
@@ -193,7 +194,7 @@ impl Serve {
                         self.scheduler.request_ack(stream, channel);
                     }
                     continue;
-                } else if !self.poll_readiness(stream, downloads, inputs, channel) {
+                } else if !self.poll_readiness(stream, downloads, inputs, peer, channel)? {
                     continue;
                 }
                 // The link starts on what has been written, since the next frame can take long to encode. A cut TLS
@@ -245,20 +246,21 @@ impl Serve {
         Ok(is_due)
     }
 
-    /// Whether the response on `stream` is planned, or has the inputs and the memory for that.
+    /// Whether the response on `stream` is planned, has a frame, or has the inputs and the memory for planning.
     fn poll_readiness(
         &mut self,
         stream: Stream,
         downloads: OpenDownloads,
         inputs: &Inputs<'_>,
+        peer: &Peer,
         channel: &mut Channel,
-    ) -> bool {
+    ) -> Result<bool, StoreError> {
         // A plan leaves out the entries of the more urgent ones, and must not take the memory that those wait for.
         let follows_unplanned =
             self.replies.range(..stream).any(|(earlier, reply)| *earlier != REFILL && !reply.is_planned());
         let reply = self.replies.get_mut(&stream).expect("the stream is open");
-        if reply.is_planned() {
-            return true;
+        if reply.is_planned() || reply.peek_response().is_some() {
+            return Ok(true);
         } else if follows_unplanned
             || (downloads.has_urgent && reply.replaces_needed_snapshots(stream, inputs))
             || downloads.upload_entry_count.is_some_and(|count| {
@@ -266,10 +268,12 @@ impl Serve {
                     && self.cut_uploads.poll_wait(reply.upload_wait, count, inputs, channel)
             })
         {
-            return false;
+            return Ok(false);
         }
-        reply.end_upload_wait();
-        !reply.poll_memory(stream, inputs, channel)
+        if !reply.poll_repairs(!self.written_lengths.contains_key(&stream), inputs, peer, channel)? {
+            return Ok(reply.peek_response().is_some());
+        }
+        Ok(!reply.poll_memory(stream, inputs, channel))
     }
 
     /// Plans and encodes as far as the host allows. Returns whether `stream` then has a response to write.
@@ -289,8 +293,8 @@ impl Serve {
                 inputs,
                 self.scheduler.has_completed(ACTIVE),
             )) {
-                reply.send_early_share(stream, inputs, peer, channel)?;
-                return Ok(false);
+                reply.queue_share(inputs, peer, channel)?;
+                return Ok(reply.peek_response().is_some());
             } else if !reply.plan((stream, &excluded), inputs, peer, channel)? {
                 return Ok(false);
             }

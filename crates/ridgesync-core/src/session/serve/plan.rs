@@ -1,9 +1,10 @@
 //! Plans the response to `CatchUp`: the largest cut that this device covers, and the entries up to it.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use super::backlog::Backlog;
-use super::repairs::RepairShare;
+use super::repair_wait::{CutLimit, collect_unarchived_dots};
+use super::repairs::claim_leading_repairs;
 use crate::causality::Walker;
 use crate::items::has_untranslated_operation;
 use crate::session::channel::{Inputs, Peer};
@@ -14,7 +15,7 @@ use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
 use crate::state::{ArchiveTime, State};
 use crate::store::StoreError;
 use crate::types::board_set::BoardFilter;
-use crate::{BoardId, BoardSet, Cut, DotSet, Entry, ProtocolPath, Stamp};
+use crate::{BoardId, BoardSet, Cut, Dot, DotSet, Entry, ProtocolPath, Stamp, WriterId};
 
 /// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
@@ -38,9 +39,9 @@ pub struct Plan<'a> {
     pub covered: DotSet,
     /// The unarchived entries that the requester has whole, or gets ahead of the response.
     pub peer_whole: DotSet,
-    pub repairs: RepairShare,
-    /// See [`Peer::owed_repairs`]. They are not deferred again.
-    pub owed_repairs: &'a DotSet,
+    /// An archive's repairs that precede the steps, for the requester to store.
+    pub leading_repairs: DotSet,
+    pub limit: &'a CutLimit,
     /// A cut whose history the requester lacks, and cannot get from this device.
     pub lost_cut: Option<DotSet>,
     /// The history that the response leaves to snapshots.
@@ -60,7 +61,11 @@ pub struct Selection {
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(inputs: Inputs<'a>, request: &'a CatchUp, peer: &'a Peer) -> Result<Self, SessionError> {
+    pub fn new(
+        inputs: Inputs<'a>,
+        (request, limit): (&'a CatchUp, &'a CutLimit),
+        peer: &'a Peer,
+    ) -> Result<Self, SessionError> {
         let state = inputs.state;
         let active = if let Purpose::Active(active) = &request.purpose { Some(&**active) } else { None };
         let base = if active.is_some() {
@@ -69,9 +74,8 @@ impl<'a> Plan<'a> {
             request.from.union(state.retention().expired())
         };
         // Only a request on the active boards follows an inventory. Each device creates its own placeholders.
-        let inventory = peer.inventory.as_ref().filter(|_| active.is_some());
-        let unarchived = inventory.map(|inventory| inventory.stored.difference(&inventory.archived));
-        let peer_whole = unarchived.unwrap_or_default().union(state.notices().applied_write_offs());
+        let unarchived = if active.is_some() { collect_unarchived_dots(peer) } else { DotSet::new() };
+        let peer_whole = unarchived.union(&limit.handed_over).union(state.notices().applied_write_offs());
         let mut plan = Self {
             inputs,
             request,
@@ -83,8 +87,8 @@ impl<'a> Plan<'a> {
             scope: active.map_or(request.scope.set.clone(), |active| request.scope.union(&active.crew_scope)),
             covered: DotSet::new(),
             peer_whole,
-            repairs: RepairShare::default(),
-            owed_repairs: &peer.owed_repairs,
+            leading_repairs: DotSet::new(),
+            limit,
             lost_cut: None,
             omitted_cut: state.retention().expired().clone(),
         };
@@ -106,20 +110,14 @@ impl<'a> Plan<'a> {
         }
         let prefers_snapshots =
             state.role().is_archive() && !self.scope.is_empty() && !self.omitted_cut.is_subset(&self.base);
-        if self.active.is_some() && state.role().is_archive() && !prefers_snapshots {
-            let is_long = self.is_long();
-            if is_long {
-                hub.count_path(ProtocolPath::LongCatchUp);
+        if self.active.is_some() && state.role().is_archive() && !prefers_snapshots && self.is_long() {
+            hub.count_path(ProtocolPath::LongCatchUp);
+            // A share can fill a short meeting, so the requester gets no further one until it shows the last.
+            if state.select_own_dots(&self.collect_known()).is_subset(&self.base) {
+                self.leading_repairs =
+                    claim_leading_repairs(&self.inputs, &self.base.union(&self.peer_whole))?;
+                self.peer_whole = self.peer_whole.union(&self.leading_repairs);
             }
-            let shows_share = state.select_own_dots(&self.collect_known()).is_subset(&self.base);
-            self.repairs = RepairShare::new(
-                &self.inputs,
-                &self.base.union(&self.peer_whole),
-                (is_long, is_uplink),
-                shows_share,
-            )?;
-            self.repairs.deferred = self.repairs.deferred.difference(self.owed_repairs);
-            self.peer_whole = self.peer_whole.union(&self.repairs.leading);
         }
         let known = self.collect_known();
         let adds_nothing =
@@ -185,7 +183,10 @@ impl<'a> Plan<'a> {
         let joined =
             if walked.difference(&joined).is_subset(&walkable) { joined.join(&walked) } else { joined };
         let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-        let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
+        let reachable = match &self.limit.view {
+            Some(view) => Cut::find_within(reachable.intersection(&view.visible.union(&base))),
+            None => reachable,
+        };
         let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
         let candidates = reachable.difference(&base).difference(state.archived());
         if self.active.is_some() && !candidates.is_empty() {
@@ -257,15 +258,16 @@ impl<'a> Plan<'a> {
             }
             let whole_entries = std::mem::replace(
                 &mut selection.entries,
-                selection.history.select_entries(&trimmed, &filter),
+                selection.history.select_entries(store, &trimmed, &filter)?,
             );
             selection.entries.extend(whole_entries);
             if has_boards {
-                selection.unsent =
-                    selection.history.select_entries(&later.difference(&trimmed).difference(&whole), &filter);
+                let unsent = later.difference(&trimmed).difference(&whole);
+                selection.unsent = selection.history.select_entries(store, &unsent, &filter)?;
             }
         }
-        selection.entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        // The trimmed entries are sorted already, which a stable sort detects.
+        selection.entries.sort_by_key(|entry| (entry.stamp, entry.dot));
         Ok(selection)
     }
 
@@ -297,11 +299,19 @@ impl<'a> Plan<'a> {
     /// latest stamp.
     pub fn find_heads(&self, selection: &Selection, cut: &DotSet) -> (DotSet, Stamp) {
         let state = self.inputs.state;
-        let entries = || selection.entries.iter().filter(|entry| cut.contains(entry.dot));
-        let delivered = DotSet::from_prefixes(entries().map(|entry| entry.dot));
+        // This set is mostly empty, so a search in it is faster than one in `cut`.
+        let excluded = self.target.difference(cut);
+        let entries = || selection.entries.iter().filter(|entry| !excluded.contains(entry.dot));
+        let delivered = collect_prefixes(entries());
         let candidates = if delivered.is_empty() { delivered } else { delivered.union(&self.dependencies) };
         let (heads, stamp) = state.remote().summarize_heads(candidates, cut);
-        let heads = selection.history.reduce_heads(&heads, &self.base);
+        let heads = selection.history.reduce_heads(&heads);
+        let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
+        if heads.count_ranges() <= self.inputs.get_tuning().max_exact_head_count
+            || !self.scope.is_subset(state.active())
+        {
+            return (heads, stamp);
+        }
         // Trimmed entries have no dependencies to reduce by, but this device's own follow all that it shows.
         // After a failed read the requester keeps its heads, which costs only bytes.
         let unshown = state.remove_shown_heads(&self.dependencies, self.inputs.store);
@@ -310,11 +320,9 @@ impl<'a> Plan<'a> {
         // An entry can be visible without being shown: as the head of an open join, or on a former gateway.
         let relayed =
             entries().filter(|entry| !state.replica_set().active_filter().is_touched_by(entry.as_ref()));
-        let own_heads = own_heads.union(&DotSet::from_prefixes(relayed.map(|entry| entry.dot)));
-        let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
+        let own_heads = own_heads.union(&collect_prefixes(relayed));
         // They also follow this device's other boards, so the requester's next commit would wait for those.
-        if heads.count_ranges() > self.inputs.get_tuning().max_exact_head_count.max(own_heads.count_ranges())
-            && self.scope.is_subset(state.active())
+        if heads.count_ranges() > own_heads.count_ranges()
             && state.has_exact_boards(state.active())
             && own_heads.is_subset(cut)
             && cut.is_subset(&state.visible().union(&self.base))
@@ -326,7 +334,25 @@ impl<'a> Plan<'a> {
 
     /// The latest time at which an archive had nothing outside `cut`.
     pub fn find_archive_time(&self, cut: &DotSet) -> Result<Option<ArchiveTime>, StoreError> {
-        self.inputs.state.find_archive_time(cut, self.inputs.store, self.inputs.now.wall_s)
+        let Inputs { state, store, now, .. } = self.inputs;
+        let archive_time = match (state.find_archive_time(cut, store, now.wall_s)?, &self.limit.view) {
+            (None, Some(view)) => state.find_own_time(cut, (&view.visible, view.time.wall_s), store)?,
+            (archive_time, _) => archive_time,
+        };
+        // The stamp of an omitted repair can be far before its commit, which has followed each view within `cut`.
+        let find_view_s = || {
+            let view = self
+                .inputs
+                .hub
+                .lock_recent_views()
+                .find_latest_view(state, |view| view.visible.is_subset(cut))?;
+            let age_s = now.monotonic_ms.saturating_sub(view.time.monotonic_ms) / 1_000;
+            Some(view.time.wall_s.min(now.wall_s.saturating_sub(age_s)))
+        };
+        Ok(archive_time.map(|archive_time| {
+            let view_s = (archive_time.time_s < now.wall_s).then(find_view_s).flatten();
+            ArchiveTime { time_s: archive_time.time_s.max(view_s.unwrap_or(0)), ..archive_time }
+        }))
     }
 
     /// Narrows the scope of a neighborhood request to the boards on which this device is furthest ahead.
@@ -382,7 +408,7 @@ impl<'a> Plan<'a> {
         let is_shared = state.role().is_archive()
             && hub.get_path_count(ProtocolPath::LongCatchUp) >= MIN_SHARING_CATCH_UP_COUNT;
         let mut history =
-            if is_shared { hub.lock_history().load(state, store, dots)? } else { History::default() };
+            if is_shared { hub.get_history().load(state, store, dots)? } else { History::default() };
         let (mut omitted, max_count) =
             (HashSet::<BoardId>::default(), self.inputs.get_tuning().max_omitted_board_count);
         history.read_missing(store, dots, |dot, board| {
@@ -391,6 +417,16 @@ impl<'a> Plan<'a> {
         })?;
         Ok(history)
     }
+}
+
+/// The smallest vector that has `entries`, which are many more than their writers.
+fn collect_prefixes<'a>(entries: impl Iterator<Item = &'a Entry>) -> DotSet {
+    let mut lengths = HashMap::<WriterId, u32>::default();
+    for Entry { dot, .. } in entries {
+        let length = lengths.entry(dot.writer).or_default();
+        *length = dot.sequence.max(*length);
+    }
+    DotSet::from_prefixes(lengths.into_iter().map(|(writer, length)| Dot::new(writer, length)))
 }
 
 /// The classes of `scope` on which this device is ahead of the receiver, each with the dots beyond `known`.

@@ -5,28 +5,32 @@ use std::collections::VecDeque;
 use super::backlog::Backlog;
 use super::catch_up::plan_catch_up;
 use super::entries::{EntrySource, select_latest_entries};
-use super::repairs::{claim_early_share, find_owed_repairs};
-use super::shared_transfer::Membership;
+use super::repair_wait::{CutLimit, RepairWait};
+use super::shared_transfer::{Membership, is_sharing_due};
 use super::short_chains::list_short_chains;
 use super::slices::SliceSource;
 use super::snapshots::{SnapshotSource, remove_cached_piece};
 use super::source::Source;
-use super::transfer::read_entries;
 use super::upload_wait::UploadWait;
+use crate::items::BoardState;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::{choose_split_length, split_response};
 use crate::session::config::SessionError;
-use crate::session::frames::encode_bulk_entries;
 use crate::session::hub::Reservation;
 use crate::session::names::{encode_names, encode_renames};
 use crate::session::streams::UNARCHIVED;
-use crate::session::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
+use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Snapshots, Stream};
 use crate::session::work::{PendingWork, Work};
+use crate::state::State;
 use crate::store::StoreError;
 use crate::{BoardSet, Delivery, DotSet};
 
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
+
+/// A response on the active boards is encoded ahead by up to this length instead. That covers the longest state transfer,
+/// whose entries then no longer count against `Tuning::max_planned_bytes`. Its frames beyond the usual limit do.
+const ACTIVE_ENCODE_AHEAD_LENGTH: usize = 4 << 20;
 
 /// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
 const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
@@ -42,8 +46,8 @@ pub struct Reply {
     pub dots: DotSet,
     /// Until it is planned, among the requests that the same state transfer could answer.
     membership: Option<Membership>,
-    /// Whether it has been offered a share of an archive's repairs while it waits.
-    has_early_share: bool,
+    /// On an archive, from the end of the requester's upload until it is planned.
+    repair_wait: Option<RepairWait>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
     /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
@@ -56,9 +60,8 @@ pub struct Reply {
     is_queue_full: bool,
     /// The cut that a response on the peer's active boards reaches.
     pub active_cut: Option<DotSet>,
-    /// Whether the response leaves out repairs on the peer's boards, and whether the previous one did.
-    defers_repairs: bool,
-    is_owed: bool,
+    /// Whether that cut lacks entries which an archive had at the end of the upload.
+    omits_due_view: bool,
 }
 
 /// What a queued response adds to the session's progress when it is written.
@@ -74,8 +77,7 @@ impl Reply {
         let link_ms = match &request {
             Request::CatchUp(request) => {
                 membership = Membership::join_group(inputs, request, peer, channel);
-                let share = (request.scope.len() as f64 / state.active().len().max(1) as f64).min(1.0);
-                entry_count = (state.archived().difference(&request.from).count_dots() as f64 * share) as u64;
+                entry_count = estimate_entry_count(request, state);
                 entry_count * ASSUMED_LINK_MS.0 / 1_000
             }
             Request::Snapshots(request) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
@@ -83,7 +85,6 @@ impl Reply {
         };
         let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
         let start_ms = since_ms as i64 - link_ms.min(inputs.get_tuning().serve.max_head_start_ms) as i64;
-        let is_owed = !peer.owed_repairs.is_empty();
         // The leading part of an upload precedes the first request.
         let (start_offset, start_count) = if peer.is_uploading {
             (0, 0)
@@ -92,7 +93,7 @@ impl Reply {
         };
         let upload_wait =
             UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, start_count, entry_count };
-        Self { request: Some(request), start_ms, upload_wait, membership, is_owed, ..Self::default() }
+        Self { request: Some(request), start_ms, upload_wait, membership, ..Self::default() }
     }
 
     /// A response without a request, which sends the whole entries `dots`.
@@ -138,7 +139,13 @@ impl Reply {
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
         self.produce(inputs, peer, channel)?;
-        self.is_queue_full = self.queued_length >= ENCODE_AHEAD_LENGTHS.1;
+        if self.active_cut.is_some() {
+            let excess_length = self.queued_length.saturating_sub(ENCODE_AHEAD_LENGTHS.1);
+            self.reservation = Some(inputs.hub.get_catch_up_bytes().reserve_bytes(excess_length));
+            self.is_queue_full = self.queued_length >= ACTIVE_ENCODE_AHEAD_LENGTH;
+        } else {
+            self.is_queue_full = self.queued_length >= ENCODE_AHEAD_LENGTHS.1;
+        }
         Ok(())
     }
 
@@ -161,31 +168,39 @@ impl Reply {
         is_complete
     }
 
-    /// Uses the idle link of a long catch-up that waits for a planner to get an archive's repairs archived. Without
-    /// them, each tablet would write and upload the same repairs.
-    pub fn send_early_share(
+    /// Whether the request no longer waits for an archive's repairs to be archived. Until then, it queues its shares of
+    /// them. `is_first` says that the session has had no response on its stream.
+    pub fn poll_repairs(
         &mut self,
-        stream: Stream,
+        is_first: bool,
         inputs: &Inputs<'_>,
         peer: &Peer,
         channel: &mut Channel,
-    ) -> Result<(), SessionError> {
-        // A share can fill a short meeting, so the peer gets no further one until it shows the last. It would
-        // also displace a partial frame.
-        let shows_share = || inputs.state.select_own_dots(&peer.known_dots).is_subset(&peer.visible);
-        if inputs.state.role().is_archive()
-            && self.membership.is_some()
-            && !std::mem::replace(&mut self.has_early_share, true)
-            && peer.partial_frames.is_empty()
-            && shows_share()
-        {
-            let entries = read_entries(inputs.store, &claim_early_share(inputs)?)?;
-            let mut entries = &entries[..];
-            while !entries.is_empty() {
-                let (entry_count, frame) = encode_bulk_entries(entries, usize::MAX, channel);
-                let parts = split_response(Response::Entries(frame), choose_split_length(None, false), &[]);
-                parts.into_iter().for_each(|part| channel.send(Message::Response(stream, part)));
-                entries = &entries[entry_count..];
+    ) -> Result<bool, StoreError> {
+        if let (Some(Request::CatchUp(request)), None) = (&self.request, &self.repair_wait) {
+            self.repair_wait = RepairWait::start((request, is_first), inputs, peer, channel)?;
+        }
+        if self.repair_wait.as_ref().is_none_or(|wait| wait.has_ended(inputs)) {
+            self.membership.iter_mut().for_each(Membership::mark_uploaded);
+            return Ok(true);
+        }
+        let now_ms = inputs.now.monotonic_ms;
+        channel.link.report_postponement(now_ms);
+        channel.wait_until(now_ms + inputs.get_tuning().link.postponed_ack_interval_ms, inputs.now);
+        self.queue_share(inputs, peer, channel).map(|()| false)
+    }
+
+    /// Uses the idle link of a waiting request to get the repairs archived that its response would have.
+    pub fn queue_share(
+        &mut self,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        if let (Some(Request::CatchUp(request)), Some(wait)) = (&self.request, &mut self.repair_wait) {
+            for response in wait.poll_share(request, inputs, peer, channel)? {
+                let parts = split_response(response, choose_split_length(None, false), &peer.partial_frames);
+                self.queue_responses(parts, SentCounts::default());
             }
         }
         Ok(())
@@ -197,7 +212,6 @@ impl Reply {
             _ if stream == UNARCHIVED && !inputs.state.role().is_archive() => Work::Update,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
-            Some(_) if self.is_owed => Work::Continuation,
             Some(Request::CatchUp(request)) if is_peer_current => match &request.purpose {
                 // Snapshots that have been sent wait for these.
                 Purpose::Gaps => Work::Continuation,
@@ -221,11 +235,6 @@ impl Reply {
         !stream.is_urgent()
             && inputs.state.needs_rebase()
             && !request.held_boards.intersection(inputs.state.active()).is_empty()
-    }
-
-    /// Lets the requests that share a transfer with it go on.
-    pub fn end_upload_wait(&mut self) {
-        self.membership.iter_mut().for_each(Membership::mark_uploaded);
     }
 
     /// Whether the request waits for the memory of other responses.
@@ -261,13 +270,13 @@ impl Reply {
         }
         match request {
             Request::CatchUp(request) => {
-                let Some(planned) = plan_catch_up(
-                    *inputs,
-                    (request, self.membership.as_ref().map(|member| &member.group)),
-                    peer,
-                    channel,
-                )?
-                else {
+                let group = self.membership.as_ref().map(|member| &member.group);
+                let is_shared = group.is_some_and(|group| is_sharing_due(inputs, group));
+                let limit = match &self.repair_wait {
+                    Some(wait) => wait.choose_limit(is_shared, inputs)?,
+                    None => CutLimit::default(),
+                };
+                let Some(planned) = plan_catch_up(*inputs, (request, &limit, group), peer, channel)? else {
                     channel.link.report_postponement(inputs.now.monotonic_ms);
                     channel.wait_until(
                         inputs.now.monotonic_ms + inputs.get_tuning().serve.shared_transfer_interval_ms,
@@ -281,11 +290,14 @@ impl Reply {
                     return Ok(false);
                 }
                 if matches!(request.purpose, Purpose::Active(_)) {
-                    // Each deferral costs one further response, or a busy archive would never finish.
-                    if std::mem::take(&mut peer.owed_repairs).is_empty() {
-                        peer.owed_repairs = find_owed_repairs(inputs, &request.scope, &planned.cut)?;
-                        self.defers_repairs = !peer.owed_repairs.is_empty();
-                    }
+                    // Another requester has chosen the cut of a shared transfer.
+                    let is_limited =
+                        limit.view.is_some() || matches!(planned.opening[..], [Response::Transfer(_)]);
+                    self.omits_due_view = is_limited
+                        && self
+                            .repair_wait
+                            .as_ref()
+                            .is_some_and(|wait| wait.is_due_view_omitted(&planned.cut));
                     peer.visible = peer.visible.union(&planned.cut);
                     self.dots = planned.cut.difference(&request.from).difference(state.archived());
                     self.active_cut = Some(planned.cut);
@@ -305,6 +317,10 @@ impl Reply {
                 } else {
                     state.whole().intersection(&request.dots).difference(excluded)
                 };
+                // A catch-up can precede this response by a minute.
+                if stream == UNARCHIVED && state.role().is_archive() && !inputs.config.is_peer_archive {
+                    dots = dots.difference(state.archived());
+                }
                 if !stream.is_urgent() {
                     let unsent = dots.difference(&channel.sent_dots);
                     dots = Backlog::new(*inputs, peer, request.backlog_limit).restrict_entries(unsent)?;
@@ -339,7 +355,7 @@ impl Reply {
                 self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }
         }
-        (self.request, self.membership) = (None, None);
+        (self.request, self.membership, self.repair_wait) = (None, None, None);
         Ok(true)
     }
 
@@ -356,7 +372,7 @@ impl Reply {
             operation_length: after.operation_bytes_sent - before.operation_bytes_sent,
         };
         if let Some(Response::End { has_more }) = responses.last_mut() {
-            *has_more |= self.defers_repairs;
+            *has_more |= self.omits_due_view;
             self.source = None;
         }
         for response in responses {
@@ -371,6 +387,26 @@ impl Reply {
         self.queued_length += responses.iter().map(measure_frame).sum::<usize>();
         self.queue.extend(responses.into_iter().map(|response| (response, std::mem::take(&mut counts))));
     }
+}
+
+/// About how many archived entries the response to `request` stands for, or its rest if it resumes a transfer.
+///
+/// A long one weighs each board by its slots, since every task that has passed through a busy board has left one.
+fn estimate_entry_count(request: &CatchUp, state: &State) -> u64 {
+    let missing_count = state.archived().difference(&request.from).count_dots();
+    let share = match &request.purpose {
+        Purpose::Active(active) if missing_count >= state.settings().tuning.min_long_span => {
+            let first_board = active.resumption.as_ref().map(|(_, position)| position.board);
+            let scope = request.scope.union(&active.crew_scope);
+            let boards = scope.iter().filter(|board| Some(*board) >= first_board);
+            let slot_count: usize =
+                boards.filter_map(|board| Some(state.boards().get(&board)?.slot_count())).sum();
+            slot_count as f64
+                / state.boards().values().map(BoardState::slot_count).sum::<usize>().max(1) as f64
+        }
+        _ => request.scope.len() as f64 / state.active().len().max(1) as f64,
+    };
+    (missing_count as f64 * share.min(1.0)) as u64
 }
 
 /// The length of the entries or slots in `response`.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use super::plan::Plan;
-use super::transfer::{SlotFrames, TransferSource, read_entries};
+use super::transfer::{Receivers, SlotFrames, TransferSource, read_entries};
 use crate::DotSet;
 use crate::codec::References;
 use crate::session::channel::{Channel, Inputs, Peer};
@@ -49,13 +49,13 @@ impl Membership {
         let base_hash = base.compute_hash();
         let group = inputs.hub.lock_transfer_groups().join_group(
             (base, base_hash),
-            &request.scope,
+            (&request.scope, channel.lexicons.find_common()),
             inputs.now.monotonic_ms,
         );
         Some(Self { upload: Some(group.uploads.clone()), group })
     }
 
-    /// Notes that this device shows the requester's entries.
+    /// Notes that this device shows the requester's entries, and need not wait for their repairs to be archived.
     pub fn mark_uploaded(&mut self) {
         self.upload = None;
     }
@@ -75,14 +75,16 @@ pub fn awaits_uploads(inputs: &Inputs<'_>, group: &TransferGroup) -> bool {
 }
 
 /// Closes `group` and encodes its transfer, unless the response should be steps. If there is one, `plan` gets the
-/// share of repairs that its cut relies on.
+/// share of repairs that it has claimed.
 pub fn encode_transfer(
     plan: &mut Plan<'_>,
     group: &Arc<TransferGroup>,
     channel: &Channel,
 ) -> Result<Option<EncodedTransfer>, StoreError> {
     let Inputs { state, store, hub, .. } = plan.inputs;
-    let Some([scope, common_scope]) = hub.lock_transfer_groups().close_group(group) else { return Ok(None) };
+    let Some(([scope, common_scope], lexicon)) = hub.lock_transfer_groups().close_group(group) else {
+        return Ok(None);
+    };
     let request = CatchUp { scope: scope.clone().into(), ..plan.request.clone() };
     let mut shared = Plan { request: &request, covered: state.find_covered(&scope), scope, ..plan.clone() };
     shared.choose_target(true)?;
@@ -102,7 +104,9 @@ pub fn encode_transfer(
     {
         return Ok(None);
     }
-    let Some((source, mut header)) = TransferSource::start(&shared, &mut selection, channel)? else {
+    let Some((source, mut header)) =
+        TransferSource::start(&shared, &mut selection, Receivers::Group(lexicon), channel)?
+    else {
         return Ok(None);
     };
     drop(selection);
@@ -110,8 +114,7 @@ pub fn encode_transfer(
         (request.from.clone(), header.sets.scope.clone(), request.scope.clone());
     (header.shared, header.follows_dependencies) =
         (Some(Box::new(SharedSets { base, scope, common_scope })), false);
-    header.referenced_dots.clear();
-    plan.repairs = shared.repairs;
+    plan.leading_repairs = shared.leading_repairs;
     let (frames, has_more) = source.encode_slots();
     Ok(Some(EncodedTransfer {
         header,
@@ -142,7 +145,7 @@ pub fn send_transfer(
     }
     let mut header = transfer.header.clone();
     (header.sets.base, header.sets.scope) = (from.set.clone().into(), plan.scope.clone().into());
-    let entries = read_entries(store, &whole.union(&plan.repairs.leading))?;
+    let entries = read_entries(store, &whole.union(&plan.leading_repairs))?;
     let frames = SlotFrames::Shared(transfer.clone(), 0);
     Ok(Some((TransferSource::new((entries, References::None), frames, &header, transfer.has_more), header)))
 }

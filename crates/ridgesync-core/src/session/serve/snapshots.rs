@@ -1,7 +1,7 @@
 //! Sends snapshots: state transfers from the empty cut.
 
 use std::cmp::{Reverse, max_by_key};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
@@ -11,15 +11,19 @@ use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
 use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
+use crate::session::snapshot_hashes::SnapshotHasher;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
-use crate::state::{BoardSource, Defect, Label, Piece, STORE_FORMAT_VERSION, SnapshotCut};
+use crate::state::{BoardSource, Defect, Label, Piece, STORE_FORMAT_VERSION, SnapshotCut, State};
 use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// A run keeps its encoding, so a run of bulk frames ends after this many bytes of slots while the link may be an uplink.
 const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
+
+/// Half of the room for snapshots that a tablet with the default relay budget has.
+const MIN_AMPLE_BYTES: u64 = 16 << 20;
 
 pub struct SnapshotSource {
     parts: VecDeque<Part>,
@@ -48,7 +52,7 @@ struct Part {
 
 impl SnapshotSource {
     /// Serves each board from the active board, or else from a snapshot that this device keeps.
-    pub fn new(inputs: &Inputs<'_>, (stream, request): (Stream, &Snapshots), peer: &Peer) -> Self {
+    pub fn new(inputs: &Inputs<'_>, (stream, request): (Stream, &Snapshots), peer: &mut Peer) -> Self {
         let (state, large_pieces) = (inputs.state, inputs.hub.get_large_pieces().clone());
         let is_urgent = stream.is_urgent();
         let resume_ids: BTreeMap<BoardId, &String> =
@@ -77,7 +81,9 @@ impl SnapshotSource {
                 || request.held_boards.is_subset(state.snapshots().get_complete_boards()))
             && (!adds_entries(&snapshot_cuts[&own_origin_id])
                 || state.snapshots().list_staged_cuts(&peer.active.difference(state.active())).any(is_ahead));
-        let serves_active = is_urgent || !state.expects_snapshots();
+        let offered = if is_urgent { state.active().clone() } else { select_relayed_boards(state, request) };
+        let (staged_hashes, mut hasher) =
+            (BTreeSet::from_iter(&request.staged_hashes), SnapshotHasher::default());
         let (mut boards, withheld) = (Vec::new(), state.select_unshareable_boards(&request.boards));
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
@@ -85,20 +91,25 @@ impl SnapshotSource {
                 && (withheld.contains(board) || (is_held && needs_staged))
                 && state.snapshots().get_complete_boards().contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, source) = if (serves_active && state.active().contains(board) && !serves_staged)
-                || (state.role().is_archive() && is_held)
-            {
-                let piece = (!withheld.contains(board)).then(|| state.create_piece(board, own_origin_id));
-                (Vec::from_iter(piece), BoardSource::Shown)
-            } else {
-                let kept = state.snapshots().list_complete(board);
-                let count_dots = |kept: &&[Piece]| state.snapshots().get_cut(&kept[0]).count_dots();
-                let pieces =
-                    kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
-                (pieces.to_vec(), state.snapshots().get_source(board, pieces))
-            };
+            let (mut pieces, source) =
+                if (offered.contains(board) && !serves_staged) || (state.role().is_archive() && is_held) {
+                    let piece = (!withheld.contains(board)).then(|| state.create_piece(board, own_origin_id));
+                    (Vec::from_iter(piece), BoardSource::Shown)
+                } else {
+                    let kept = state.snapshots().list_complete(board);
+                    let count_dots = |kept: &&[Piece]| state.snapshots().get_cut(&kept[0]).count_dots();
+                    let pieces =
+                        kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
+                    (pieces.to_vec(), state.snapshots().get_source(board, pieces))
+                };
             let defect = state.find_served_defect(board, source, &pieces);
-            if stream == REPLACING_SNAPSHOTS && defect.is_some() {
+            let is_staged = |piece: &Piece| {
+                let hash = hasher.compute_hash(board, &pieces, &snapshot_cuts[&piece.cut_id]);
+                hash.is_some_and(|hash| staged_hashes.contains(&hash))
+            };
+            if (stream == REPLACING_SNAPSHOTS && defect.is_some())
+                || (!staged_hashes.is_empty() && pieces.first().is_some_and(is_staged))
+            {
                 continue;
             }
             if let Some(&resume_id) = resume_ids.get(&board) {
@@ -155,12 +166,16 @@ impl SnapshotSource {
                 || !request.held_boards.contains(kept.board)
                 || adds_entries(&kept.snapshot_cut)
         };
-        if let Some(kept) = peer.partial_frames.iter().find_map(find_piece).filter(is_usable)
+        // A peer that asks for a resumed piece again may need a later cut of it.
+        let mut open_frames =
+            peer.partial_frames.iter().filter(|(hash, _)| !peer.resumed_frame_hashes.contains(hash));
+        if let Some(kept) = open_frames.find_map(find_piece).filter(is_usable)
             && let Some(part) = parts.iter_mut().find(|part| {
                 (part.board, &part.piece.start, &part.piece.end)
                     == (kept.board, &kept.piece.start, &kept.piece.end)
             })
         {
+            peer.resumed_frame_hashes.push(kept.frame_hash);
             snapshot_cuts.insert(kept.piece.cut_id, kept.snapshot_cut);
             (part.piece, part.defect) = (kept.piece, part.defect.max(kept.defect));
         }
@@ -204,6 +219,7 @@ impl SnapshotSource {
         let partial = parts.iter().filter(|part| !part.piece.start.is_empty() || part.piece.end.is_some());
         let context = TransferContext {
             boards: parts.iter().map(|part| part.board).collect(),
+            lexicons: Vec::from_iter(channel.lexicons.find_common()),
             ..TransferContext::default()
         };
         let run = SnapshotRun {
@@ -268,6 +284,19 @@ impl Source for SnapshotSource {
         }
         Ok(vec![self.start_run(channel).unwrap_or(Response::End { has_more: self.has_more })])
     }
+}
+
+/// The active boards that a relay gets. A stale tablet's would keep later snapshots out of a small relay, and spoil a partial
+/// one. So it gives only those that a device joins, to a relay that has ample room and no piece of them.
+fn select_relayed_boards(state: &State, request: &Snapshots) -> BoardSet {
+    if !state.expects_snapshots() {
+        return state.active().clone();
+    } else if request.byte_limit < MIN_AMPLE_BYTES {
+        return BoardSet::default();
+    }
+    let joined = state.active().intersection(&state.relay().neighborhood().collect_joining_boards());
+    let partial: BoardSet = request.resume_ids.iter().map(|(board, _)| *board).collect();
+    joined.difference(&request.held_boards).difference(&partial)
 }
 
 /// Removes the large piece that is stored for `peer`, once that has no partial frame.

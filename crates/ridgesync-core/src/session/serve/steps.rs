@@ -67,7 +67,7 @@ impl StepSource {
         channel: &Channel,
     ) -> Result<(Self, Steps), StoreError> {
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
-        let leading_repairs = read_entries(plan.inputs.store, &plan.repairs.leading)?;
+        let leading_repairs = read_entries(plan.inputs.store, &plan.leading_repairs)?;
         // Many entries on the active boards get the compact encoding also on a link that has not been measured.
         let is_many = plan.active.is_some() && selection.entries.len() >= MIN_COMPACT_ENTRY_COUNT;
         let bulk_length = choose_bulk_length(channel, is_many && !channel.link.is_known_local())
@@ -168,9 +168,11 @@ impl Source for StepSource {
             responses.extend([Response::Step(self.last_step.clone()), Response::End { has_more: false }]);
             return Ok(responses);
         }
-        // A short remainder joins the current step.
+        // A short remainder joins the current step. A few large entries can take many windows.
         let (start_index, step_length) = self.step_start;
-        let has_remainder = self.entries.len() - self.next_index > (self.next_index - start_index) / 4;
+        let remainder = &self.entries[self.next_index..];
+        let has_remainder =
+            remainder.len() > (self.next_index - start_index) / 4 || remainder.iter().any(is_large);
         if step_length >= self.step_lengths.0
             && has_remainder
             && let Some(cut) = self.find_cut_before(self.next_index)
@@ -203,7 +205,8 @@ fn create_encoder(
     uses_dictionary: bool,
     channel: &Channel,
 ) -> Box<dyn FrameEncoder> {
-    let context = create_stream_context(&plan.base, &plan.scope);
+    let context =
+        create_stream_context(&plan.base, &plan.scope, Vec::from_iter(channel.lexicons.find_common()));
     if !uses_dictionary {
         return channel.codec.create_encoder(&context, None);
     }

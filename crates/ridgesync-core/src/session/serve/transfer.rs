@@ -5,15 +5,16 @@
 use std::sync::{Arc, LazyLock};
 
 use super::plan::{Plan, Selection};
+use super::repair_wait::find_referenced_dots;
 use super::source::Source;
-use crate::codec::{PieceSplitter, References, SlotPosition, TransferContext, encode_dot_set};
+use crate::codec::{Lexicon, PieceSplitter, References, SlotPosition, TransferContext, encode_dot_set};
 use crate::items::{BoardMap, Difference, coalesce_entries, compress_paths};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::frames::{
-    EntryWriter, LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length, read_references,
+    EntryWriter, LARGE_VALUE_LENGTH, SlotReferences, SlotWriter, choose_bulk_length, read_references,
 };
 use crate::session::hub::EncodedTransfer;
-use crate::session::sets::{Encoding, encode_heads};
+use crate::session::sets::encode_heads;
 use crate::session::wire::{Frame, Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
 use crate::types::board_set::BoardFilter;
@@ -44,6 +45,13 @@ pub enum SlotFrames {
     Own(LazyLock<SlotWriter, Box<dyn FnOnce() -> SlotWriter + Send>>),
     /// With the index of the next frame.
     Shared(Arc<EncodedTransfer>, usize),
+}
+
+/// Who decodes the slots of a transfer.
+pub enum Receivers {
+    Requester,
+    /// Several requesters, which have this lexicon.
+    Group(Option<Lexicon>),
 }
 
 type Started = Option<(TransferSource, Transfer)>;
@@ -77,6 +85,7 @@ impl TransferSource {
     pub fn start(
         plan: &Plan<'_>,
         selection: &mut Selection,
+        receivers: Receivers,
         channel: &Channel,
     ) -> Result<Started, StoreError> {
         let Inputs { state, store, .. } = plan.inputs;
@@ -102,7 +111,7 @@ impl TransferSource {
             entry_count: entry_count as u64,
             ..create_header(plan, [&plan.base, &archived, &cut])
         };
-        let mut entries = read_entries(store, &plan.repairs.leading)?;
+        let mut entries = read_entries(store, &plan.leading_repairs)?;
         entries.extend(
             selection
                 .entries
@@ -110,24 +119,18 @@ impl TransferSource {
                 .filter(|entry| entry.as_ref().is_whole() && cut.contains(entry.dot))
                 .cloned(),
         );
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         // An archive's whole entries are mostly repairs of the conflicts that the requester's upload has caused.
-        let mut referenced = DotSet::new();
-        if state.role().is_archive()
-            && header.uses_dictionary
-            && !entries.is_empty()
-            && channel.encoding == Encoding::Compact
-        {
-            let uploaded = plan.request.from.intersection(&plan.peer_whole).intersection(state.whole());
-            referenced = uploaded
-                .difference(state.notices().applied_write_offs())
-                .filter_devices(|device| device != state.device());
-        }
+        let referenced = match header.uses_dictionary && matches!(receivers, Receivers::Requester) {
+            true => find_referenced_dots(plan.request, &plan.peer_whole, &plan.inputs, channel),
+            false => DotSet::new(),
+        };
         header.referenced_dots = encode_dot_set(&referenced, &DotSet::new());
         Ok(Some(Self::create(
             plan,
             (header, difference),
             (entries, read_references(store, &referenced)?),
-            Some(selection),
+            (Some(selection), receivers),
             cut != plan.target,
             channel,
         )))
@@ -146,7 +149,7 @@ impl TransferSource {
             covered: state.find_covered(&sets.scope),
             peer_whole: plan.collect_known(),
             dependencies: DotSet::new(),
-            repairs: Default::default(),
+            leading_repairs: DotSet::new(),
             lost_cut: None,
             ..plan.clone()
         };
@@ -177,7 +180,7 @@ impl TransferSource {
             &plan,
             (header, difference),
             (entries, References::None),
-            Some(&selection),
+            (Some(&selection), Receivers::Requester),
             true,
             channel,
         )))
@@ -220,7 +223,7 @@ impl TransferSource {
             plan,
             (header, difference),
             (entries, References::None),
-            None,
+            (None, Receivers::Requester),
             kept.cut != **state.visible(),
             channel,
         )))
@@ -231,12 +234,19 @@ impl TransferSource {
         plan: &Plan<'_>,
         (header, difference): (Transfer, Difference),
         (entries, references): (Vec<Entry>, References),
-        selection: Option<&Selection>,
+        (selection, receivers): (Option<&Selection>, Receivers),
         has_more: bool,
         channel: &Channel,
     ) -> (Self, Transfer) {
         let shown = header.sets.scope.intersection(&plan.request.scope);
+        let mut slot_references = SlotReferences::new(&references);
+        slot_references.iter_mut().for_each(|references| references.add_entries(&entries));
         let context = TransferContext {
+            references: slot_references.unwrap_or_default().entries,
+            lexicons: Vec::from_iter(match receivers {
+                Receivers::Requester => channel.lexicons.find_common(),
+                Receivers::Group(lexicon) => lexicon,
+            }),
             boards: header.sets.scope.iter().collect(),
             dictionary_boards: shown.iter().filter(|_| header.uses_dictionary).collect(),
             start: header.start.clone(),
@@ -245,8 +255,10 @@ impl TransferSource {
             .filter(|_| header.uses_dictionary)
             .into_iter()
             .flat_map(|selection| selection.entries.iter().chain(&selection.unsent));
+        // No selected entry is in the base.
+        let received = plan.request.from.difference(&plan.base);
         let later: Vec<Entry> =
-            shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
+            shown_entries.filter(|entry| !received.contains(entry.dot)).cloned().collect();
         let boards = collect_boards(plan, &context.dictionary_boards);
         // A compact frame depends on the sender's later entries, so the chunks of a long one would never resume.
         let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
@@ -355,8 +367,10 @@ fn compute_difference(
     selection: &Selection,
     archived: &DotSet,
 ) -> (Difference, usize, usize) {
-    let (coalesced, later): (Vec<&Entry>, Vec<&Entry>) =
-        selection.entries.iter().partition(|entry| archived.contains(entry.dot));
+    // This set is mostly small, so a search in it is faster than one in `archived`.
+    let excluded = plan.target.difference(archived);
+    let (later, coalesced): (Vec<&Entry>, Vec<&Entry>) =
+        selection.entries.iter().partition(|entry| excluded.contains(entry.dot));
     let (entry_count, length) = (coalesced.len(), coalesced.iter().map(|entry| entry.body.len()).sum());
     let boards = collect_boards(plan, &plan.scope.iter().collect::<Vec<_>>());
     let difference = coalesce_entries(coalesced, later.into_iter().chain(&selection.unsent), &boards);

@@ -22,8 +22,9 @@ pub enum Encoding {
 pub trait WireSet: Clone + Default + PartialEq {
     fn count_members(&self) -> u64;
     fn join(&self, other: &Self) -> Self;
-    /// A number that grows with the length of `self` when it is coded against `reference`.
-    fn estimate_cost(&self, reference: &Self) -> usize;
+    /// A number that grows with the length of `self` when it is coded against `reference`. From `limit` on, the result
+    /// can be any number that is at least `limit`.
+    fn estimate_cost(&self, reference: &Self, limit: usize) -> usize;
     fn encode(&self, reference: &Self, encoding: Encoding) -> Vec<u8>;
     fn decode(bytes: &[u8], reference: &Self, encoding: Encoding) -> Result<Self, DecodeError>;
 }
@@ -40,9 +41,17 @@ impl WireSet for DotSet {
         self.union(other)
     }
 
-    fn estimate_cost(&self, reference: &Self) -> usize {
-        ADDED_RANGE_COST * self.difference(reference).count_ranges()
-            + reference.difference(self).count_devices()
+    fn estimate_cost(&self, reference: &Self, limit: usize) -> usize {
+        let added = self.difference(reference);
+        let min_added_cost = ADDED_RANGE_COST * added.get_min_range_count();
+        if min_added_cost >= limit {
+            return limit;
+        }
+        let removed_cost = reference.difference(self).count_devices();
+        if min_added_cost + removed_cost >= limit {
+            return limit;
+        }
+        ADDED_RANGE_COST * added.count_ranges() + removed_cost
     }
 
     fn encode(&self, reference: &Self, encoding: Encoding) -> Vec<u8> {
@@ -88,7 +97,7 @@ impl WireSet for BoardSet {
         self.union(other)
     }
 
-    fn estimate_cost(&self, reference: &Self) -> usize {
+    fn estimate_cost(&self, reference: &Self, _: usize) -> usize {
         ADDED_RANGE_COST * self.difference(reference).len() + reference.difference(self).len()
     }
 

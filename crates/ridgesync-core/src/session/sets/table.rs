@@ -81,9 +81,14 @@ impl<Set: WireSet> SetTable<Set> {
         let largest = rows.iter().skip(CANDIDATE_COUNT).max_by_key(|(_, row)| row.size);
         let candidates =
             rows.iter().take(CANDIDATE_COUNT).chain(largest).map(|(id, row)| (*id, row.set.clone()));
-        let nearest =
-            candidates.chain([(0, Set::default())]).min_by_key(|(_, other)| set.estimate_cost(other));
-        nearest.expect("the empty set is a candidate")
+        let (mut nearest, mut min_cost) = ((0, Set::default()), usize::MAX);
+        for candidate in candidates.chain([nearest.clone()]) {
+            let cost = set.estimate_cost(&candidate.1, min_cost);
+            if cost < min_cost {
+                (nearest, min_cost) = (candidate, cost);
+            }
+        }
+        nearest
     }
 
     /// Adds a set that this side has sent, and returns its id.

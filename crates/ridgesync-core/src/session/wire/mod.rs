@@ -9,6 +9,8 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
+use super::attachments::AttachmentMessage;
+use super::lexicons::LexiconMessage;
 use super::link::DeclaredClass;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
@@ -28,7 +30,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 39;
+const MESSAGE_KIND_COUNT: u64 = 42;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -125,6 +127,12 @@ pub(super) enum Message {
     Alerts(AlertMessage),
     /// The boards whose alerts the sender takes.
     AlertScope(ScopeStatement),
+    /// Needs no base.
+    Attachments(AttachmentMessage),
+    /// Needs no base. Only devices with the same codec send it.
+    Lexicon(LexiconMessage),
+    /// The sender, or a relay on each of its live paths to an archive, carries no history of a cut with this many entries.
+    RelayFloor(u64),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -242,6 +250,8 @@ pub(super) struct JoinRequest {
     pub boards: SetRef<BoardSet>,
     pub hop_count: u8,
     pub snapshot_boards: SetRef<BoardSet>,
+    pub joining_boards: SetRef<BoardSet>,
+    pub wait_days: u8,
 }
 
 /// See [`crate::state::RefillRequest`].
@@ -290,6 +300,8 @@ pub(super) enum Phase {
     Downloading,
     /// The sender has all that the waiting tablets need.
     Served,
+    /// The sender downloads, and its uplink is silent.
+    Stalled,
 }
 
 /// Entries, or slots of a difference.
@@ -382,6 +394,8 @@ pub(super) struct Snapshots {
     pub resume_ids: Vec<(BoardId, String)>,
     /// The response omits the boards whose slots would exceed this many bytes in memory.
     pub byte_limit: u64,
+    /// The response omits the snapshots with these hashes, which the requester has staged.
+    pub staged_hashes: Vec<u64>,
     /// Only the requester knows this: whether it takes the response in place of newer staged snapshots.
     #[serde(skip)]
     pub replaces_newer: bool,
@@ -430,6 +444,8 @@ pub(super) enum Response {
     SlotHashes,
     /// Opens a run with all of these slices, in bulk frames. The next run ends it, or an `End` without `has_more`.
     Slices(Slices),
+    /// Opens an archive's shares of its repairs, which precede `Steps` or `Transfer`. See [`Transfer::referenced_dots`].
+    References(Vec<u8>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -477,7 +493,8 @@ pub(super) struct Transfer {
     pub archive_time: Option<ArchiveTime>,
     pub uses_dictionary: bool,
     pub entry_count: u64,
-    /// The requester's entries that the response's whole entries refer to, coded against the empty set.
+    /// The requester's entries that the response's whole entries refer to, coded against the empty set. Unless it is
+    /// empty, the slots refer to both.
     pub referenced_dots: Vec<u8>,
     pub shared: Option<Box<SharedSets>>,
 }
@@ -550,7 +567,8 @@ impl Message {
             }
             Self::JoinRequest(request) => {
                 visitor.visit_boards(&mut request.boards);
-                visitor.visit_boards(&mut request.snapshot_boards)
+                visitor.visit_boards(&mut request.snapshot_boards);
+                visitor.visit_boards(&mut request.joining_boards)
             }
             Self::Report(Report { profile: Some(profile), .. }) => {
                 visitor.visit_boards(&mut profile.reference)

@@ -3,6 +3,7 @@ use proptest::prelude::*;
 use super::*;
 use crate::items::BoardUpdate;
 use crate::session::alerts::{Checkpoint, Tier};
+use crate::session::lexicons::Offer;
 use crate::state::{Label, NameOrigin};
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
@@ -24,6 +25,7 @@ fn list_messages() -> Vec<Message> {
         request(Request::CatchUp(CatchUp { scope: refer(1), from: refer(2), covered: refer(3), purpose }))
     };
     let respond = |response| Message::Response(Stream(2), response);
+    let id = crate::AttachmentId([2; 16]);
     let positions = AlertPositions { run: [1; 4], express: 7, tiers: [6, 5] };
     vec![
         Message::Hello(Hello {
@@ -64,6 +66,8 @@ fn list_messages() -> Vec<Message> {
             boards: refer(1),
             hop_count: 2,
             snapshot_boards: refer(1),
+            joining_boards: refer(3),
+            wait_days: 5,
         }),
         Message::RefillRequest(RefillRequest { archive: device, time_s: 8, dots: refer(1) }),
         Message::Claim(
@@ -103,6 +107,7 @@ fn list_messages() -> Vec<Message> {
             resume_ids: vec![(BoardId(5), "a".into())],
             replaces_newer: false,
             byte_limit: 6,
+            staged_hashes: vec![7],
         })),
         request(Request::Entries(Entries {
             dots: refer(1),
@@ -218,6 +223,27 @@ fn list_messages() -> Vec<Message> {
         }),
         request(Request::Slices(Slices { scope: refer(1), dots: refer(2) })),
         respond(Response::Slices(Slices { scope: refer(1), dots: refer(2) })),
+        respond(Response::References(bytes())),
+        Message::Attachments(AttachmentMessage::Statement {
+            offers: vec![crate::AttachmentOffer { id, length: 20, is_archived: true }],
+            requests: vec![crate::AttachmentRequest { id, hop_count: 3 }],
+        }),
+        Message::Attachments(AttachmentMessage::Settled(2)),
+        Message::Attachments(AttachmentMessage::Stored(vec![(id, true)])),
+        Message::Attachments(AttachmentMessage::Fetch { id, offset: 5, is_awaited: true }),
+        Message::Attachments(AttachmentMessage::Cancel(id)),
+        Message::Attachments(AttachmentMessage::Bytes { id, offset: 5, bytes: bytes() }),
+        Message::Attachments(AttachmentMessage::Unavailable(id)),
+        Message::Lexicon(LexiconMessage::Offer(Offer {
+            generation: 1,
+            id: 2,
+            part_count: 3,
+            is_complete: true,
+        })),
+        Message::Lexicon(LexiconMessage::Request { id: 2, index: 3 }),
+        Message::Lexicon(LexiconMessage::Part { manifest: Some(Default::default()), bytes: bytes() }),
+        Message::Alerts(AlertMessage::RefillRequest),
+        Message::RelayFloor(5),
     ]
 }
 

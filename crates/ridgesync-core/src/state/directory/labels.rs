@@ -85,6 +85,12 @@ impl Label {
             && self.list_renames().chain(first_name).all(|name| name.len() <= MAX_BOARD_NAME_LENGTH)
     }
 
+    /// Removes what a write-off that its sender lacked may have outdated: the updates without a dot, and the claim to be complete.
+    pub(crate) fn remove_unproven_parts(&mut self) {
+        self.updates.retain(|update| update.dot.is_some());
+        self.first_name.iter_mut().for_each(|(origin, _)| *origin = NameOrigin::Confirmed.min(*origin));
+    }
+
     /// The names of all renames, whether they count or not.
     pub(crate) fn list_renames(&self) -> impl Iterator<Item = &str> {
         self.updates.iter().filter_map(LabelUpdate::get_name)

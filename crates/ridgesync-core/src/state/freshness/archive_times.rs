@@ -163,13 +163,23 @@ impl State {
                 .rfind(|(_, known)| known.is_subset(cut))
                 .map(|(archive_time, _)| *archive_time));
         }
+        self.find_own_time(cut, (self.visible(), wall_s), store)
+    }
+
+    /// Like [`State::find_archive_time`], on an archive that showed `visible` at `wall_s`.
+    pub(crate) fn find_own_time(
+        &self,
+        cut: &DotSet,
+        (visible, wall_s): (&DotSet, u64),
+        store: &dyn StoreReader,
+    ) -> Result<Option<ArchiveTime>, StoreError> {
         if !self.archived().difference(self.visible()).is_subset(cut)
             || !self.visibility.recovered_transactions().difference(self.visible()).is_subset(cut)
         {
             return Ok(None);
         }
         // Only for its own entries does an archive know since when it has had them.
-        let (missing, mut time_s) = (self.visible().difference(cut), wall_s);
+        let (missing, mut time_s) = (visible.difference(cut), wall_s);
         if self.select_own_dots(&missing) != missing {
             return Ok(None);
         }
@@ -181,7 +191,7 @@ impl State {
             has_times &= committed_s <= wall_s;
             time_s = time_s.min(committed_s.saturating_sub(1));
         })?;
-        let mut entry_count = self.visible().count_dots();
+        let mut entry_count = visible.count_dots();
         for dot in first_dots.iter() {
             let arrival = find_arrival(store, dot)?;
             entry_count = entry_count.min(arrival.map_or(0, |arrival| arrival.entry_count.saturating_sub(1)));

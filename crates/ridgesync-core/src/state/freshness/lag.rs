@@ -40,6 +40,11 @@ struct OpenLag {
 }
 
 impl Lag {
+    /// Whether the latest news has come through a relay that had not met the archive itself.
+    pub fn is_distant(&self) -> bool {
+        self.archive_hop_count > MAX_DIRECT_HOP_COUNT
+    }
+
     /// Whether the last meeting has left this device behind the archived cut.
     pub fn is_open(&self) -> bool {
         self.open.is_some()
@@ -74,8 +79,7 @@ impl State {
         let since_s =
             self.get_current_archive_time().map_or(wall_s, |archive_time| archive_time.time_s.min(wall_s));
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.freshness.lag);
-        let has_distant_news =
-            std::mem::replace(&mut lag.news, news) != news && lag.archive_hop_count > MAX_DIRECT_HOP_COUNT;
+        let has_distant_news = std::mem::replace(&mut lag.news, news) != news && lag.is_distant();
         // The crew's later entries raise `shown_count` while an earlier one is missing.
         let lacks_entries = !self.freshness.lag_cut.is_subset(self.visibility.cut());
         let earlier = lag.open.filter(|open| lacks_entries || shown_count < open.entry_count).map(|open| {

@@ -50,6 +50,11 @@ pub(crate) enum FreshnessEvent {
     ArchiveHopCountLearned(u8),
     /// `None` removes the report.
     ReportStored(DeviceId, Option<Box<StoredReport>>),
+    /// A gateway has imported a bundle that the archive wrote at `wall_s`.
+    BundleImported {
+        archive: DeviceId,
+        wall_s: u64,
+    },
 }
 
 impl FreshnessEvent {
@@ -63,6 +68,7 @@ impl FreshnessEvent {
                     state.transfers.reset_lost_count();
                 }
             }
+            Self::BundleImported { archive, wall_s } => _ = freshness.record_meeting(archive, true, wall_s),
             Self::ArchiveTimeLearned(time, cut) => {
                 freshness.learn_archive_time(time, &cut, state.visibility.cut())
             }

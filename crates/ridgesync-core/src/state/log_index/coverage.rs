@@ -96,7 +96,7 @@ impl Coverage {
     /// Splits off the classes of `boards` on which the records cover only a part of `dots`, each with the rest.
     ///
     /// A class is dropped once nothing is missing on it, so the work follows the gaps and not the number of boards.
-    fn list_gaps(&self, boards: &BoardSet, dots: &DotSet) -> Vec<(BoardSet, DotSet)> {
+    pub fn list_gaps(&self, boards: &BoardSet, dots: &DotSet) -> Vec<(BoardSet, DotSet)> {
         let mut classes = Vec::from_iter((!dots.is_empty()).then(|| (boards.clone(), dots.clone())));
         for (scope, covered) in self.records.iter().rev() {
             let mut reduced = Vec::new();

@@ -42,8 +42,11 @@ impl NoticeEvent {
         match self {
             Self::Learned(signed) => {
                 notices.all.insert(signed.notice.clone(), signed.clone());
-                if let Notice::Revocation { device } = signed.notice {
-                    CustodyEvent::CopyHolderRemoved(device).apply(state);
+                if let Some(devices) = signed.notice.get_revoked_devices() {
+                    let holders = state.custody.copy_holders().list_holders();
+                    for holder in holders.into_iter().filter(|holder| devices.contains(holder)) {
+                        CustodyEvent::CopyHolderRemoved(holder).apply(state);
+                    }
                 }
             }
             Self::DuplicatesLearned(added) => {
@@ -67,7 +70,12 @@ impl Notices {
     getters! { all: &OrdMap<Notice, SignedNotice>, applied_write_offs: &DotSet, unverified_write_offs: &DotSet, }
 
     pub fn is_revoked(&self, device: DeviceId) -> bool {
+        let [lowest, highest] = [(DeviceId(0), DeviceId(0)), (device, DeviceId(u32::MAX))]
+            .map(|(first, last)| Notice::RangeRevocation { first, last });
+        let is_in_range =
+            |notice: &Notice| notice.get_revoked_devices().is_some_and(|range| range.contains(&device));
         self.all.contains_key(&Notice::Revocation { device })
+            || self.all.range(lowest..=highest).any(|(notice, _)| is_in_range(notice))
     }
 
     pub(super) fn from_image(image: &StateImage) -> Self {

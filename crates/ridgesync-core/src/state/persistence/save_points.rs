@@ -1,8 +1,9 @@
 //! Writes save points and journal records, and decides which of the two a flush needs.
 
 use super::replay::PRESENT_FORMAT_SUFFIX;
-use super::{Persistence, SavedBoard, Unsaved};
+use super::{Persistence, Unsaved};
 use crate::BoardId;
+use crate::items::IndexScope;
 use crate::state::State;
 use crate::store::{Store, StoreError, Table};
 use crate::types::serialization::serialize;
@@ -67,10 +68,17 @@ impl State {
     /// Stores `board`, or removes it if it is not active. Returns the bytes written.
     pub fn write_board(&self, board: BoardId, store: &mut impl Store) -> Result<usize, StoreError> {
         let heads = self.visibility.board_heads().get(&board).cloned().unwrap_or_default();
+        // The fields of a `SavedBoard`.
         let saved =
-            self.boards().get(&board).map(|slots| serialize(&SavedBoard { heads, slots: slots.clone() }));
+            self.compress_board(board).map(|slots| serialize(&(heads, serde_bytes::Bytes::new(&slots))));
         store.put_value(Table::Boards, &board.0.to_be_bytes(), saved.as_deref())?;
         Ok(saved.map_or(0, |bytes| bytes.len()))
+    }
+
+    /// The disk form of the slots of `board`, if it is active.
+    pub(in crate::state) fn compress_board(&self, board: BoardId) -> Option<Vec<u8>> {
+        let scope = IndexScope { board, stores_every_board: self.role.is_archive() };
+        self.boards().get(&board).map(|slots| slots.to_compressed_bytes(scope))
     }
 
     /// Stages the journal's next record: the counters, and then the serialized `events`.

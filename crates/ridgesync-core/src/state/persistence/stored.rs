@@ -1,7 +1,7 @@
 //! The stored form of the state, the boards and the journal.
 
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 
 use super::{Persistence, SharedTable};
 use crate::DotSet;
@@ -19,7 +19,7 @@ const STATE_KEY: &[u8] = b"state 4";
 const FORMAT_KEY: &[u8] = b"format";
 
 /// A value of [`Table::Boards`].
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(crate) struct SavedBoard {
     pub heads: DotSet,
     #[serde(with = "board_bytes")]

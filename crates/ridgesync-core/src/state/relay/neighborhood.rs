@@ -5,13 +5,13 @@ use std::sync::{Arc, OnceLock};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BoardSet, DeviceId, DotSet, Stamp};
+use crate::{BoardId, BoardSet, DeviceId, DotSet, Stamp};
 
 /// Boards are remembered for one to two periods.
 const PERIOD_S: u64 = 3 * 86_400;
 
-/// A request is dropped this long after it arrived, unless its device renews it.
-const REQUEST_LIFETIME_S: u64 = 4 * 86_400;
+/// A request is kept at least this long after it arrived.
+const MIN_REQUEST_LIFETIME_S: u64 = 4 * 86_400;
 
 /// The most requests that a device keeps and forwards, the nearest first.
 const MAX_REQUEST_COUNT: usize = 128;
@@ -37,6 +37,9 @@ pub(crate) const REFILL_RENEWAL_S: u64 = 86_400;
 /// The most boards in all sets and requests together. With any replica set, a peer still decodes their union.
 const MAX_NEIGHBORHOOD_BOARD_COUNT: usize = 750_000;
 
+/// Of a set that exceeds the room, a relay takes this many boards whose names it lacks.
+const MAX_UNNAMED_BOARD_COUNT: usize = 1_024;
+
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
 
@@ -49,9 +52,38 @@ pub struct JoinRequest {
     pub(crate) hop_count: u8,
     /// Those of `boards` of which it lacks a usable snapshot. Of the others it needs only the history.
     pub(crate) snapshot_boards: BoardSet,
+    /// Those of `boards` that it does not show. An old snapshot of them can be of use.
+    pub(crate) joining_boards: BoardSet,
+    /// How long `device` has waited for snapshots, less the time that this version has spent in earlier relays.
+    pub(crate) wait_s: u64,
 }
 
 impl JoinRequest {
+    /// The lowest rank is kept longest: this device's own, then open ones, then the nearest, then the newest.
+    pub(crate) fn get_rank(&self) -> impl Ord + use<> {
+        let is_closed = self.hop_count > 0 && self.boards.is_empty();
+        (is_closed, self.hop_count, std::cmp::Reverse(self.version))
+    }
+
+    /// How long a relay keeps it without a renewal. That grows with the wait, until it exceeds any relay's round trip.
+    pub(crate) fn get_lifetime_s(&self) -> u64 {
+        self.wait_s.max(MIN_REQUEST_LIFETIME_S)
+    }
+
+    /// The `wait_s` of the version that its device issues `age_s` after this one. A clock that jumps at most doubles it.
+    pub(crate) fn compute_next_wait_s(&self, age_s: u64) -> u64 {
+        if self.snapshot_boards.is_empty() {
+            0
+        } else {
+            self.wait_s.saturating_add(age_s.min(self.get_lifetime_s()))
+        }
+    }
+
+    /// This device's own open request stays until its renewal, which continues its `wait_s`.
+    fn is_expired(&self, age_s: u64) -> bool {
+        age_s >= self.get_lifetime_s() && (self.hop_count > 0 || self.boards.is_empty())
+    }
+
     /// Counts the hop to a relay whose clock reads `wall_s`.
     pub(crate) fn count_hop(&mut self, wall_s: u64) {
         let is_recent = self.version.seconds().abs_diff(wall_s) < RECENT_REQUEST_AGE_S;
@@ -115,10 +147,18 @@ impl Neighborhood {
         }
     }
 
-    /// All of `boards` if they fit, and otherwise those in `directory`. A replica set can have any number of ids that no
-    /// board has, so the room goes to the boards that are known to exist.
+    /// All of `boards` if they fit, and otherwise those in `directory` and a few others. A replica set can have any number of
+    /// ids that no board has, so the room goes to the boards that are known to exist, and then to the shortest ranges.
     pub fn restrict_boards(&self, boards: &BoardSet, directory: &BoardSet) -> BoardSet {
-        if self.has_room_for(boards) { boards.clone() } else { boards.intersection(directory) }
+        if self.has_room_for(boards) {
+            return boards.clone();
+        }
+        let (named, mut ranges) =
+            (boards.intersection(directory), boards.difference(directory).ranges().to_vec());
+        ranges.sort_by_key(|range| range.last.0 - range.first.0);
+        let unnamed = ranges.iter().flat_map(|range| (range.first.0..=range.last.0).map(BoardId));
+        let extended = named.union(&unnamed.take(MAX_UNNAMED_BOARD_COUNT).collect());
+        if self.has_room_for(&extended) { extended } else { named }
     }
 
     /// Whether `boards` take at most half of the free room, so that large sets leave some for those of usual tablets.
@@ -140,7 +180,7 @@ impl Neighborhood {
             || self
                 .requests
                 .values()
-                .any(|(_, arrival_s)| wall_s.saturating_sub(*arrival_s) >= REQUEST_LIFETIME_S)
+                .any(|(request, arrival_s)| request.is_expired(wall_s.saturating_sub(*arrival_s)))
     }
 
     pub fn expire(&mut self, wall_s: u64) {
@@ -164,7 +204,7 @@ impl Neighborhood {
             if has_period_ended { wall_s.abs_diff(arrival_s) } else { wall_s.saturating_sub(arrival_s) }
         };
         self.requests =
-            requests.filter(|(_, (_, arrival_s))| get_age_s(*arrival_s) < REQUEST_LIFETIME_S).collect();
+            requests.filter(|(_, (request, arrival_s))| !request.is_expired(get_age_s(*arrival_s))).collect();
     }
 
     /// Whether `insert_request` would keep `request`.
@@ -174,18 +214,20 @@ impl Neighborhood {
             Some((known, _)) => (request.version, request.boards.len()) > (known.version, known.boards.len()),
             None => {
                 let has_room = self.requests.len() < MAX_REQUEST_COUNT
-                    || self.requests.values().any(|(known, _)| rank_request(known) > rank_request(request));
+                    || self.requests.values().any(|(known, _)| known.get_rank() > request.get_rank());
                 !request.boards.is_empty() && request.hop_count <= MAX_HOP_COUNT && has_room
             }
         };
         is_news && self.has_room_for(&request.boards)
     }
 
-    pub fn insert_request(&mut self, request: JoinRequest, wall_s: u64) {
+    pub fn insert_request(&mut self, mut request: JoinRequest, wall_s: u64) {
+        // Only `boards` counts against the room.
+        request.joining_boards = request.joining_boards.intersection(&request.boards);
         self.requested_boards = Arc::default();
         self.requests.insert(request.device, (request, wall_s));
         if self.requests.len() > MAX_REQUEST_COUNT {
-            let last = self.requests.values().map(|(known, _)| known).max_by_key(|known| rank_request(known));
+            let last = self.requests.values().map(|(known, _)| known).max_by_key(|known| known.get_rank());
             let device = last.expect("requests is not empty").device;
             self.requests.remove(&device);
         }
@@ -234,7 +276,12 @@ impl Neighborhood {
         self.get_requested_boards().snapshots.clone()
     }
 
-    /// Those of them that a device waits for, as far as the hop counts tell.
+    /// The boards that any device is known to join.
+    pub fn collect_joining_boards(&self) -> BoardSet {
+        self.collect_boards(|request| Some(&request.joining_boards))
+    }
+
+    /// Those of the requested boards that a device waits for, as far as the hop counts tell.
     pub fn collect_awaited_boards(&self) -> BoardSet {
         let by_hop_count = self.get_requested_boards().by_hop_count.iter();
         BoardSet::union_all(by_hop_count.take(usize::from(VERIFICATION_HOP_COUNT) + 1).cloned())
@@ -289,10 +336,4 @@ impl Neighborhood {
     ) -> BoardSet {
         BoardSet::union_all(self.requests.values().filter_map(|(request, _)| select_boards(request).cloned()))
     }
-}
-
-/// The lowest rank is kept longest: this device's own, then open ones, then the nearest, then the newest.
-fn rank_request(request: &JoinRequest) -> impl Ord + use<> {
-    let is_closed = request.hop_count > 0 && request.boards.is_empty();
-    (is_closed, request.hop_count, std::cmp::Reverse(request.version))
 }

@@ -54,8 +54,7 @@ pub(crate) struct Replacements {
     retained: OrdMap<BoardId, Defect>,
 
     void_copies: void_copies::VoidCopies,
-    /// See [`State::get_awaited_translations`]. After a restart, the next replacement finds them again.
-    #[serde(skip)]
+    /// See [`State::get_awaited_translations`].
     awaited_translations: DotSet,
 }
 
@@ -67,6 +66,8 @@ pub(crate) enum ReplacementEvent {
     DefectFound(Defect, BoardSet),
     /// The staged snapshots of these boards have a piece with this defect.
     DefectStaged(Defect, BoardSet),
+    /// The provisional boards wait for snapshots that have these untranslated entries.
+    TranslationsAwaited(DotSet),
 }
 
 impl ReplacementEvent {
@@ -77,6 +78,7 @@ impl ReplacementEvent {
             Self::DefectStaged(defect, boards) => {
                 boards.iter().for_each(|board| state.replacements.mark_staged(board, defect))
             }
+            Self::TranslationsAwaited(dots) => state.set_awaited_translations(dots),
         }
     }
 }
@@ -153,9 +155,10 @@ impl Replacements {
         };
     }
 
-    /// Keeps the minimum cut within the lowered visible `cut`.
+    /// Keeps the minimum cut and the awaited translations within the lowered visible `cut`.
     pub(super) fn limit_min_cut(&mut self, cut: &Cut) {
         self.min_cut = self.min_cut.meet(cut);
+        self.awaited_translations = self.awaited_translations.intersection(cut);
     }
 
     pub(super) fn visit_sets(&mut self, visit: &mut impl FnMut(&mut DotSet)) {
@@ -173,7 +176,12 @@ impl Replacements {
 
     /// The marks of the active boards and the retained snapshots, which a board mirror copies with them.
     pub(super) fn select_mirrored(&self) -> Self {
-        Self { min_cut: Cut::new(), staged: OrdMap::new(), ..self.clone() }
+        Self {
+            min_cut: Cut::new(),
+            staged: OrdMap::new(),
+            awaited_translations: DotSet::new(),
+            ..self.clone()
+        }
     }
 }
 
@@ -205,6 +213,7 @@ impl State {
     pub fn find_rebuildable_boards(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
         // `replica::tasks::births` rebuilds these, after it has translated the log.
         let boards = boards.difference(self.replacements.get_boards(Defect::ProvisionalIds));
+        let boards = boards.difference(&self.select_unconfirmed_translations(&boards));
         let omitted = cut.difference(self.whole());
         if omitted.is_empty() {
             return boards;

@@ -11,13 +11,22 @@ impl State {
         !self.replacements.get_boards(Defect::ProvisionalIds).is_empty()
     }
 
-    /// On an archive with provisional boards, the visible entries that damage has removed from the log. Any of them can
-    /// be in the causal past of an untranslated entry.
-    pub fn find_translation_gaps(&self) -> DotSet {
-        match self.role.is_archive() && self.has_provisional_boards() {
-            true => self.visible().difference(self.whole()),
-            false => DotSet::new(),
-        }
+    /// Whether this tablet must take its translated tasks from snapshots. After a write-off, translations can differ, and
+    /// redirections join only those that the logs of archives have.
+    pub fn needs_archive_translation(&self) -> bool {
+        !(self.role.is_archive()
+            || self.archived().is_empty()
+            || self.notices.applied_write_offs().is_empty())
+    }
+
+    /// Those of `boards` that the log must not rebuild, because of [`State::needs_archive_translation`].
+    pub(super) fn select_unconfirmed_translations(&self, boards: &BoardSet) -> BoardSet {
+        let has_translation = |board: &BoardId| {
+            self.boards()
+                .get(board)
+                .is_some_and(|state| state.slots().any(|slot| slot.key().birth.is_translated()))
+        };
+        boards.iter().take_while(|_| self.needs_archive_translation()).filter(has_translation).collect()
     }
 
     /// The boards of an earlier release's store that translation may change.

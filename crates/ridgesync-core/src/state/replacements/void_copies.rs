@@ -145,6 +145,12 @@ impl State {
         )
     }
 
+    /// Whether [`State::accepts_piece`] holds for every piece with `snapshot_cut`.
+    pub(in crate::state) fn accepts_every_piece(&self, snapshot_cut: &SnapshotCut) -> bool {
+        let void_dots = self.find_void_dots_with(&snapshot_cut.cut);
+        self.find_differing_exclusions(snapshot_cut, &void_dots, &snapshot_cut.cut).is_empty()
+    }
+
     /// Whether the staged or retained `piece` of `board` can be shown at `cut`.
     pub(in crate::state) fn fits_void_copies(&self, board: BoardId, piece: &Piece, cut: &DotSet) -> bool {
         self.get_copy_index().is_empty() || {
@@ -174,10 +180,15 @@ impl State {
         dots: &DotSet,
         cut: &DotSet,
     ) -> bool {
+        let differing = self.find_differing_exclusions(snapshot_cut, dots, cut);
+        !self.get_copy_index().affects_board(&differing, board, &piece.slots)
+    }
+
+    /// The copies within `snapshot_cut` and `cut` that either its snapshots exclude or `dots` has, but not both.
+    fn find_differing_exclusions(&self, snapshot_cut: &SnapshotCut, dots: &DotSet, cut: &DotSet) -> DotSet {
         let differing = subtract_symmetrically(&self.select_excluded(snapshot_cut), dots);
         let index = self.get_copy_index();
-        let differing = index.select_in_cut(&index.select_in_cut(&differing, &snapshot_cut.cut), cut);
-        !index.affects_board(&differing, board, &piece.slots)
+        index.select_in_cut(&index.select_in_cut(&differing, &snapshot_cut.cut), cut)
     }
 
     /// The void copies that the snapshots with `snapshot_cut` exclude.

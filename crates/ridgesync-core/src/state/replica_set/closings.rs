@@ -1,4 +1,4 @@
-//! Whether a tablet keeps or leaves each closed board of its replica set. No clock takes part in that.
+//! Whether a tablet keeps or leaves each closed board of its replica set. No clock decides that.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -19,7 +19,7 @@ pub(crate) enum KeepRule {
     Never,
 }
 
-/// What a closing means for one joining or active board.
+/// What a closing means for one board that is joining or active, or that the closing made the tablet leave.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Closing {
     pub rule: KeepRule,
@@ -27,6 +27,16 @@ pub(crate) struct Closing {
     pub is_leaving: bool,
     /// Whether the board is closed and differs from what the closer showed. It saves hashing the other closed boards.
     pub has_edits_after_close: bool,
+    /// A client's join or leave clears it. A gateway's caching of the board does not.
+    pub leave: Option<AutomaticLeave>,
+}
+
+/// Records that a closing or an assignment made the device leave a board.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct AutomaticLeave {
+    /// The alert clock up to which the board's alerts still concern the device.
+    pub end_clock_s: u64,
+    pub was_hidden: bool,
 }
 
 /// The [`Closing`] of each board that has another than the default.
@@ -53,6 +63,7 @@ impl Closing {
             rule,
             is_leaving,
             has_edits_after_close: is_closed && !slots.list_edits_after_close().is_empty(),
+            leave: self.leave,
         }
     }
 }
@@ -73,6 +84,18 @@ impl Closings {
         self.0.iter().filter(|(_, closing)| closing.is_leaving).map(|(board, _)| *board)
     }
 
+    /// The boards whose automatic leave is selected by `is_selected`.
+    pub fn collect_left_boards(&self, is_selected: impl Fn(AutomaticLeave) -> bool) -> BoardSet {
+        let closings = self.0.iter().filter(|(_, closing)| closing.leave.is_some_and(&is_selected));
+        closings.map(|(board, _)| *board).collect()
+    }
+
+    /// Resets the closing of a board that leaves the replica set, except for an earlier automatic leave if `keeps_leave`.
+    pub(super) fn remove_board(&mut self, board: BoardId, keeps_leave: bool) {
+        let leave = self.get_closing(board).leave.filter(|_| keeps_leave);
+        self.set_closing(board, Closing { leave, ..Closing::default() });
+    }
+
     pub(in crate::state) fn get_all(&self) -> &OrdMap<BoardId, Closing> {
         &self.0
     }
@@ -90,7 +113,8 @@ impl State {
                 }
                 _ => KeepRule::default(),
             };
-            self.replica_set.closings.set_closing(board, Closing { rule, is_leaving: false, ..closing });
+            let closing = Closing { rule, is_leaving: false, leave: None, ..closing };
+            self.replica_set.closings.set_closing(board, closing);
         }
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::closings::{Closing, Closings, KeepRule};
+pub(crate) use self::closings::{AutomaticLeave, Closing, Closings, KeepRule};
 use super::{BoardSource, Role, State, StateImage};
 use crate::types::board_set::BoardFilter;
 use crate::{BoardId, BoardSet, Change};
@@ -143,8 +143,8 @@ impl State {
         let ReplicaSet { active, joining, hidden, closings, .. } = &mut self.replica_set;
         *joining = joining.union(join).difference(leave).difference(active);
         let replaced_boards: Vec<BoardId> = join.intersection(hidden).intersection(active).iter().collect();
+        leave.iter().for_each(|board| closings.remove_board(board, hidden.contains(board)));
         *hidden = hidden.difference(join).difference(leave);
-        leave.iter().for_each(|board| closings.set_closing(board, Closing::default()));
         let removed = active.intersection(leave);
         if removed.is_empty() {
             return (!replaced_boards.is_empty()).then(|| Change { replaced_boards, ..Change::default() });

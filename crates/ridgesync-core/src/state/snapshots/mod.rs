@@ -87,8 +87,7 @@ pub(crate) struct Snapshots {
     /// The joining boards whose last piece in this run had [`StagingOptions::is_from_holder`].
     #[serde(skip)]
     holder_boards: BoardSet,
-    /// The entries of the latest carried snapshot in place of which a peer has asked for a later one, in this run.
-    #[serde(skip)]
+    /// The entries of the latest carried snapshot in place of which a peer has asked for a later one.
     rejected_dots: Option<DotSet>,
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
@@ -114,6 +113,8 @@ pub(crate) enum SnapshotEvent {
     },
     /// The next event replaces these active boards by their base snapshots.
     BasesRetained(SnapshotCut, Vec<(BoardId, Piece)>),
+    /// A peer needs a later snapshot than a carried one with these entries.
+    Rejected(DotSet),
 }
 
 impl SnapshotEvent {
@@ -127,6 +128,7 @@ impl SnapshotEvent {
                 state.snapshots.stage_piece(board, piece);
             }
             Self::Dropped { staged, retained } => state.drop_snapshots(&staged, &retained),
+            Self::Rejected(dots) => state.snapshots.rejected_dots = Some(dots),
             Self::BasesRetained(snapshot_cut, pieces) => {
                 let cut_id = state.snapshots.insert_cut(snapshot_cut);
                 for (board, piece) in pieces {
@@ -339,11 +341,9 @@ impl State {
         self.snapshots.holder_boards = self.snapshots.holder_boards.difference(boards).union(&held);
     }
 
-    /// Notes that a peer needs a later snapshot than a carried one with `dots`.
-    pub fn record_rejected_snapshot(&mut self, dots: DotSet) {
-        if Some(self.budget().count_archived_dots(&dots)) > self.snapshot_needs().count_rejected_entries() {
-            self.snapshots.rejected_dots = Some(dots);
-        }
+    /// Whether a snapshot with `dots` is later than each that a peer has rejected.
+    pub fn exceeds_rejected_snapshots(&self, dots: &DotSet) -> bool {
+        Some(self.budget().count_archived_dots(dots)) > self.snapshot_needs().count_rejected_entries()
     }
 
     /// Drops the staged and retained snapshots that [`State::accepts_snapshot_cut`] or [`State::accepts_piece`] no longer accepts.

@@ -41,9 +41,13 @@ impl<'a> SnapshotNeeds<'a> {
         }
         let reached =
             Cut::find_within(peer_visible.intersection(self.state.archived()).union(self.state.visible()));
-        let is_ahead = |cut: &Cut| !cut.intersection(self.state.archived()).is_subset(&reached);
+        let unreached = self.state.archived().difference(&reached);
+        let is_ahead = |cut: &Cut| !cut.intersection(&unreached).is_empty();
         let groups = self.state.snapshots.group_by_cut(self.state.active()).filter(|(cut, _)| is_ahead(cut));
         let ahead = BoardSet::union_all(groups.map(|(_, boards)| boards));
+        if ahead.is_empty() {
+            return ahead;
+        }
         let other_cuts = self
             .state
             .snapshots
@@ -58,13 +62,15 @@ impl<'a> SnapshotNeeds<'a> {
         if is_sufficient { ahead } else { BoardSet::default() }
     }
 
-    /// On a partitioned device, the result of `find_snapshots_ahead` for the cut of any staged snapshot.
+    /// On a partitioned tablet, the result of `find_snapshots_ahead` for the cut of any staged snapshot.
+    ///
+    /// The time is quadratic in the number of cuts. A gateway has hundreds, and serves its staged snapshots as they are.
     pub fn find_unmatched_snapshots(&self) -> BoardSet {
         let cuts = self
             .state
             .snapshots
             .list_staged_cuts(self.state.active())
-            .take_while(|_| self.state.is_partitioned());
+            .take_while(|_| self.state.is_partitioned() && !self.state.role.is_gateway());
         BoardSet::union_all(cuts.map(|cut| self.find_snapshots_ahead(cut)))
     }
 
@@ -120,9 +126,15 @@ impl<'a> SnapshotNeeds<'a> {
 
     /// Those of `boards` whose complete staged snapshot lacks any of `dots` that the log does not cover.
     pub fn find_uncovered_snapshots(&self, boards: &BoardSet, dots: &DotSet) -> BoardSet {
-        let (groups, dots) = (self.state.snapshots.group_by_cut(boards), dots.difference(self.state.whole()));
-        BoardSet::union_all(groups.map(|(cut, boards)| {
-            self.state.log.coverage().find_uncovered_boards(&boards, &dots.difference(cut))
+        let boards = boards.intersection(self.state.snapshots.get_complete_boards());
+        if boards.is_empty() {
+            return boards;
+        }
+        // A gateway has snapshots at hundreds of cuts, so the gaps are listed once for all of them.
+        let gaps = self.state.log.coverage().list_gaps(&boards, &dots.difference(self.state.whole()));
+        BoardSet::union_all(gaps.iter().flat_map(|(class, missing)| {
+            let groups = self.state.snapshots.group_by_cut(class);
+            groups.filter(|(cut, _)| !missing.is_subset(cut)).map(|(_, boards)| boards)
         }))
     }
 
@@ -327,8 +339,10 @@ impl<'a> SnapshotNeeds<'a> {
             LazyCell::new(|| self.state.visibility.cut_before_lowering().join(self.state.visible()));
         for (class, covered) in self.state.log.partition(&candidates) {
             let mut results: foldhash::HashMap<u64, bool> = foldhash::HashMap::default();
+            // A gateway has snapshots at hundreds of cuts, so each gets a test that allocates nothing and fails early.
+            let uncovered = LazyCell::new(|| cut.difference(&covered));
             let mut is_replayable = |piece: &Piece| {
-                let is_covered = || cut.difference(self.state.snapshots.get_cut(piece)).is_subset(&covered);
+                let is_covered = || uncovered.is_subset(self.state.snapshots.get_cut(piece));
                 *results.entry(piece.cut_id).or_insert_with(is_covered) && piece.heads.is_subset(cut)
             };
             for board in class.iter() {

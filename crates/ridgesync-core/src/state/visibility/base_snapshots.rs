@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 
+use super::base_piece::{BasePiece, StoredPiece};
 use super::slice_batch::SliceBatch;
-use crate::items::{BoardState, Slot};
+use crate::items::BoardState;
 use crate::state::{Piece, SnapshotCut, State};
 use crate::store::{Store, StoreError, StoreReader, Table};
 use crate::types::board_set::BoardFilter;
@@ -25,20 +25,11 @@ const MAX_APPLIED_COUNT: usize = 4_096;
 #[derive(Clone, Debug, Default)]
 pub(super) struct BaseSnapshots {
     cuts: OrdMap<u64, SnapshotCut>,
-    pieces: OrdMap<BoardId, Piece>,
+    pieces: OrdMap<BoardId, BasePiece>,
     /// The entries that the boards have applied since the first of them.
     applied_count: usize,
     /// Whether no board has been replaced, and no gap has opened in the log, since each board got its snapshot.
     is_complete: bool,
-}
-
-/// A snapshot as its difference from the board.
-#[derive(Serialize, Deserialize)]
-struct StoredPiece {
-    /// It has only the slots that the board lacks or has changed.
-    piece: Piece,
-    /// The indexes of the board's slots that the snapshot does not have, ascending.
-    changed_indexes: Vec<usize>,
 }
 
 type StoredSnapshots = (OrdMap<u64, SnapshotCut>, Vec<(BoardId, StoredPiece)>, usize);
@@ -46,12 +37,9 @@ type StoredSnapshots = (OrdMap<u64, SnapshotCut>, Vec<(BoardId, StoredPiece)>, u
 impl State {
     /// A base snapshot of each of `boards` that gives it without the void copies, grouped by cut.
     pub fn find_base_snapshots(&self, boards: &BoardSet) -> Vec<(SnapshotCut, Vec<(BoardId, Piece)>)> {
-        let mut groups = self.list_usable_bases(boards);
-        for (snapshot_cut, pieces) in &mut groups {
-            pieces.retain(|(board, piece)| self.accepts_piece(snapshot_cut, *board, piece));
-        }
-        groups.retain(|(_, pieces)| !pieces.is_empty());
-        groups
+        let expand = |(board, base): (BoardId, BasePiece)| (board, base.to_piece());
+        let groups = self.list_accepted_bases(boards).into_iter();
+        groups.map(|(snapshot_cut, bases)| (snapshot_cut, bases.into_iter().map(expand).collect())).collect()
     }
 
     /// Records that the next request may need further snapshots.
@@ -94,11 +82,15 @@ impl State {
             let write_offs = self.get_copy_index().select_in_cut(&current.write_offs, &cut);
             let snapshot_cut = SnapshotCut { cut, write_offs, dependencies: DotSet::new(), ..current };
             let cut_id = snapshot_cut.compute_id();
-            for (board, mut piece) in pieces {
+            for (board, base) in pieces {
+                let mut piece = base.to_piece();
                 if self.accepts_piece(&earlier, board, &piece) {
                     batch.apply_slices(board, &mut piece.slots);
                     batch.update_heads(board, &mut piece.heads);
-                    self.visibility.base_snapshots.pieces.insert(board, Piece { cut_id, ..piece });
+                    self.visibility
+                        .base_snapshots
+                        .pieces
+                        .insert(board, BasePiece::new(Piece { cut_id, ..piece }));
                 }
             }
             self.visibility.base_snapshots.cuts.insert(cut_id, snapshot_cut);
@@ -112,7 +104,7 @@ impl State {
         let BaseSnapshots { cuts, pieces, applied_count, .. } = &self.visibility.base_snapshots;
         let stored = pieces
             .iter()
-            .filter_map(|(board, piece)| Some((*board, StoredPiece::new(piece, self.boards().get(board)?))));
+            .filter_map(|(board, piece)| Some((*board, piece.to_stored(self.boards().get(board)?))));
         let value: StoredSnapshots = (cuts.clone(), stored.collect(), *applied_count);
         let bytes = self.persistence.writer_table().use_for_serde(|| serialize(&value));
         store.put_value(Table::State, STORED_KEY, Some(&bytes[..]).filter(|_| !pieces.is_empty()))
@@ -130,9 +122,9 @@ impl State {
         else {
             return Ok(());
         };
-        let pieces = stored
-            .into_iter()
-            .filter_map(|(board, stored)| Some((board, stored.into_piece(self.boards().get(&board)?)?)));
+        let pieces = stored.into_iter().filter_map(|(board, stored)| {
+            Some((board, BasePiece::from_stored(stored, self.boards().get(&board)?).ok()?))
+        });
         self.visibility.base_snapshots =
             BaseSnapshots { cuts, pieces: pieces.collect(), applied_count, is_complete: false };
         Ok(())
@@ -154,11 +146,11 @@ impl State {
 
     /// Takes a snapshot of each board that has no usable one.
     fn complete_base_snapshots(&mut self) {
-        let usable = self.find_base_snapshots(self.active()).into_iter().flat_map(|(_, pieces)| pieces);
+        let usable = self.list_accepted_bases(self.active()).into_iter().flat_map(|(_, pieces)| pieces);
         let (mut pieces, snapshot_cut): (OrdMap<_, _>, _) = (usable.collect(), self.create_snapshot_cut());
         let cut_id = snapshot_cut.compute_id();
         for board in self.active().difference(&self.collect_defective_boards()).iter() {
-            pieces.entry(board).or_insert_with(|| self.create_piece(board, cut_id));
+            pieces.entry(board).or_insert_with(|| BasePiece::new(self.create_piece(board, cut_id)));
         }
         let bases = &mut self.visibility.base_snapshots;
         (bases.pieces, bases.is_complete) = (pieces, true);
@@ -166,12 +158,22 @@ impl State {
         bases.remove_unused_cuts();
     }
 
+    /// Those of [`State::list_usable_bases`] that have no void copy.
+    fn list_accepted_bases(&self, boards: &BoardSet) -> Vec<(SnapshotCut, Vec<(BoardId, BasePiece)>)> {
+        let mut groups = self.list_usable_bases(boards);
+        for (snapshot_cut, bases) in groups.iter_mut().filter(|(cut, _)| !self.accepts_every_piece(cut)) {
+            bases.retain(|(board, base)| self.accepts_piece(snapshot_cut, *board, &base.to_piece()));
+        }
+        groups.retain(|(_, bases)| !bases.is_empty());
+        groups
+    }
+
     /// The snapshots of `boards` that the log can bring to the visible cut, grouped by cut.
-    fn list_usable_bases(&self, boards: &BoardSet) -> Vec<(SnapshotCut, Vec<(BoardId, Piece)>)> {
+    fn list_usable_bases(&self, boards: &BoardSet) -> Vec<(SnapshotCut, Vec<(BoardId, BasePiece)>)> {
         let BaseSnapshots { cuts, pieces, .. } = &self.visibility.base_snapshots;
         let mut boards_by_cut_id = BTreeMap::<u64, Vec<BoardId>>::new();
         for (board, piece) in pieces.iter().filter(|(board, _)| boards.contains(**board)) {
-            boards_by_cut_id.entry(piece.cut_id).or_default().push(*board);
+            boards_by_cut_id.entry(piece.cut_id()).or_default().push(*board);
         }
         let select_usable = |(cut_id, boards): (u64, Vec<BoardId>)| {
             let snapshot_cut = cuts.get(&cut_id).filter(|other| other.cut.is_subset(self.visible()))?;
@@ -189,37 +191,15 @@ impl State {
 }
 
 impl BaseSnapshots {
+    /// Lets the snapshot of `board` keep no other chunks than those of its present `slots`.
+    pub(super) fn rebase_piece(&mut self, board: BoardId, slots: &BoardState) {
+        if let Some(piece) = self.pieces.get_mut(&board) {
+            *piece = piece.rebase(slots);
+        }
+    }
+
     fn remove_unused_cuts(&mut self) {
-        let used: foldhash::HashSet<u64> = self.pieces.values().map(|piece| piece.cut_id).collect();
+        let used: foldhash::HashSet<u64> = self.pieces.values().map(BasePiece::cut_id).collect();
         self.cuts = self.cuts.clone().into_iter().filter(|(id, _)| used.contains(id)).collect();
-    }
-}
-
-impl StoredPiece {
-    fn new(base: &Piece, board: &BoardState) -> Self {
-        let (mut slots, mut changed_indexes) = (BoardState::default(), Vec::new());
-        if !board.is_same_allocation(&base.slots) {
-            let is_shared = |state: &BoardState, slot: &Slot| state.get_slot_by_key(slot.key()) == Some(slot);
-            for slot in base.slots.slots().filter(|slot| !is_shared(board, slot)) {
-                slots.push_slot(slot.clone()).expect("the slots of a board are ascending");
-            }
-            let changed = board.slots().enumerate().filter(|(_, slot)| !is_shared(&base.slots, slot));
-            changed_indexes.extend(changed.map(|(index, _)| index));
-        }
-        Self { piece: Piece { slots, ..base.clone() }, changed_indexes }
-    }
-
-    /// Reverses [`StoredPiece::new`]. It can fail if `board` is a later one.
-    fn into_piece(self, board: &BoardState) -> Option<Piece> {
-        if self.piece.slots.slot_count() == 0 && self.changed_indexes.is_empty() {
-            return Some(Piece { slots: board.clone(), ..self.piece });
-        }
-        let shared =
-            board.slots().enumerate().filter(|(index, _)| self.changed_indexes.binary_search(index).is_err());
-        let mut sorted = Vec::from_iter(shared.map(|(_, slot)| slot).chain(self.piece.slots.slots()));
-        sorted.sort_by_key(|slot| slot.key());
-        let mut slots = BoardState::default();
-        sorted.into_iter().try_for_each(|slot| slots.push_slot(slot.clone())).ok()?;
-        Some(Piece { slots, ..self.piece })
     }
 }

@@ -1,7 +1,9 @@
 //! What a device shows: the visible cut, the boards at that cut, and what the next commit depends on.
 
+mod base_piece;
 mod base_snapshots;
 mod detached;
+mod gap_replay;
 mod install;
 mod prepared_boards;
 mod slice_batch;
@@ -21,7 +23,7 @@ pub(crate) use self::unlisted_transactions::UnlistedGap;
 use self::unlisted_transactions::UnlistedTransactions;
 use super::invariants::check_subset;
 use super::{BoardSource, Defect, SavedBoard, State, StateImage};
-use crate::items::{BoardMap, BoardState, Relabeling};
+use crate::items::{BoardMap, BoardState, Relabeling, SlotEviction};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Cut, Dot, DotSet, EntryRef, Scope};
 
@@ -92,6 +94,8 @@ pub(crate) enum VisibilityEvent {
     TransactionsUnlisted(UnlistedGap),
     /// A change has listed these dots since, or none can.
     TransactionsListed(DotSet),
+    /// An archive whose log has gaps computes its boards without the void copies and the lost versions.
+    ReplayedWithGaps,
 }
 
 impl VisibilityEvent {
@@ -119,6 +123,7 @@ impl VisibilityEvent {
                 return state.create_boards(&boards, store).map(Some);
             }
             Self::SlotsRelabeled(relabelings) => return Ok(Some(state.relabel_slots(&relabelings))),
+            Self::ReplayedWithGaps => return state.replay_with_gaps(store).map(Some),
             Self::CutLowered(cut) => {
                 visibility.cut_before_lowering = visibility.cut_before_lowering.join(&visibility.cut);
                 state.lower_visible_cut(cut);
@@ -278,6 +283,19 @@ impl State {
             self.hidden().iter().for_each(|board| _ = boards.remove(&board));
         }
         boards
+    }
+
+    /// Runs one step of `eviction`, which changes no slot. Returns whether it has evicted any.
+    pub fn evict_slots(&mut self, eviction: &mut SlotEviction) -> bool {
+        let Visibility { boards, base_snapshots, .. } = &mut self.visibility;
+        let replacements = eviction.run_step(boards, self.role.is_archive());
+        for (board, slots) in &replacements {
+            // A comparison with the evicted chunks would decompress them again.
+            base_snapshots.rebase_piece(*board, &boards[board]);
+            base_snapshots.rebase_piece(*board, slots);
+            boards.insert(*board, slots.clone());
+        }
+        !replacements.is_empty()
     }
 
     fn store_commit(&mut self, dot: Dot) -> DotSet {

@@ -1,11 +1,15 @@
 //! Applies entries to the active boards.
 
+use std::mem::take;
+
 use super::slice_batch::SliceBatch;
 use super::{MAX_BOARD_HEAD_COUNT, PreparedBoards};
 use crate::causality::{DependencyGraph, close_cut};
 use crate::duplicates::Exclusion;
+use crate::items::BoardState;
 use crate::state::{State, StateTransfer};
 use crate::store::{StoreError, StoreReader};
+use crate::types::parallel::update_in_parallel;
 use crate::{BoardId, BoardSet, Change, Cut, Dot, DotSet, Stamp};
 
 /// Entries that have been read from the log, and wait to be applied. Local commits keep it valid.
@@ -197,12 +201,7 @@ impl State {
         }
         let unseen = boards.iter().copied().collect::<BoardSet>().difference(self.active());
         let change = if unseen.is_empty() { Change::default() } else { self.activate_boards(&unseen) };
-        for (index, &board) in boards.iter().enumerate() {
-            let slots = self.visibility.boards.get_mut(&board).expect("the filter passes only active boards");
-            prepared.apply(index, slots, |slots| _ = batch.apply_slices(board, slots));
-            batch.update_heads(board, self.visibility.board_heads.entry(board).or_default());
-            self.persistence.mark_unsaved(board);
-        }
+        self.apply_batch(&batch, &boards, &prepared);
         self.add_dependencies(&batch.entries, &DotSet::new(), &graph);
         self.shorten_board_heads(&boards);
         batch.remove_entries_within(self.hidden());
@@ -210,6 +209,30 @@ impl State {
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Some(Change { transactions, boards, ..change })
+    }
+
+    /// Applies the slices of `batch` to `boards`, which are all of its boards, and updates their heads.
+    fn apply_batch(&mut self, batch: &SliceBatch, boards: &[BoardId], prepared: &PreparedBoards) {
+        let mut states: Vec<_> = (boards.iter().enumerate())
+            .map(|(index, &board)| {
+                let slots =
+                    self.visibility.boards.get_mut(&board).expect("the filter passes only active boards");
+                (index, take(slots), take(self.visibility.board_heads.entry(board).or_default()))
+            })
+            .collect();
+        let apply_slices = |(index, slots, heads): &mut (usize, BoardState, DotSet)| {
+            prepared.apply(*index, slots, |slots| _ = batch.apply_slices(boards[*index], slots));
+            batch.update_heads(boards[*index], heads);
+        };
+        match self.role.is_archive() {
+            true => update_in_parallel(&mut states, apply_slices),
+            false => states.iter_mut().for_each(apply_slices),
+        }
+        for (&board, (_, slots, heads)) in boards.iter().zip(states) {
+            self.visibility.boards.insert(board, slots);
+            self.visibility.board_heads.insert(board, heads);
+            self.persistence.mark_unsaved(board);
+        }
     }
 
     /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.

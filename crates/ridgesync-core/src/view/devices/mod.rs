@@ -46,6 +46,20 @@ impl View {
         Some(&self.0.freshness().reports().get(&device)?.profile.as_ref()?.name)
     }
 
+    /// The active boards in the last profile of `device` that has reached this one.
+    pub fn list_reported_boards(
+        &self,
+        store: &dyn StoreReader,
+        device: DeviceId,
+    ) -> Result<Option<Vec<BoardId>>, StoreError> {
+        let profile = self.0.freshness().reports().get(&device).and_then(|stored| stored.profile.as_ref());
+        let boards: BoardSet = load_row(store, CacheKey::ReportedBoards(device))?;
+        // A damaged row reads as empty.
+        Ok(profile
+            .filter(|profile| profile.board_count == boards.len() as u64)
+            .map(|_| boards.iter().collect()))
+    }
+
     /// For preparing a fleet without its meetings: the report of a `device` that stores `boards`, and has all that this
     /// device shows at `contact_s`.
     pub fn create_report(

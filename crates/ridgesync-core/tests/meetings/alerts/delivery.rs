@@ -1,5 +1,6 @@
 //! Who gets an alert, over which paths, and at which cost.
 
+use ridgesync_core::items::BoardUpdate;
 use ridgesync_core::{AlertCursor, MemoryStore, RequestOutcome, SessionConfig};
 
 use super::{ARCHIVE, CREW, SENDER};
@@ -218,6 +219,89 @@ fn an_archive_gets_the_alerts_that_a_holder_takes_for_archived() {
     }
 }
 
+const RELAY: usize = 3;
+
+/// Returns a network in which `RELAY` has taken a transaction and 40 alerts of another crew to `ARCHIVE`, and the store
+/// that `ARCHIVE` had before. Device 4 is a second archive.
+fn create_network_with_relayed_alerts() -> (Network, MemoryStore) {
+    let mut network = Network::for_alerts(&["*", "A", "A", "Z", "*"]);
+    let fleet = &mut network.fleet;
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    fleet.add(SENDER, "A");
+    fleet.send_many_alerts(SENDER, "A", 40);
+    [SENDER, ARCHIVE].into_iter().for_each(|device| _ = fleet.run_meeting(RELAY, device, true));
+    (network, backup)
+}
+
+#[test]
+fn a_restored_archive_gets_carried_alerts_in_the_first_meeting_that_relays() {
+    let (mut network, backup) = create_network_with_relayed_alerts();
+    network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, backup);
+    network.relay = false;
+    network.meet_by_satellite([RELAY, ARCHIVE]);
+    assert_eq!(network.fleet.list_alerts(ARCHIVE).len(), 0);
+    network.relay = true;
+    network.meet_by_satellite([RELAY, ARCHIVE]);
+    assert_eq!(network.fleet.list_alerts(ARCHIVE).len(), 40);
+
+    // The refill has ended, so only the express uploads the alerts that the second archive has confirmed.
+    network.fleet.send_many_alerts(SENDER, "A", 40);
+    [4, RELAY].into_iter().for_each(|device| _ = network.fleet.run_meeting(SENDER, device, true));
+    network.meet_by_satellite([RELAY, ARCHIVE]);
+    let alert_count = network.fleet.list_alerts(ARCHIVE).len();
+    assert!((41..60).contains(&alert_count), "alert_count {alert_count}");
+}
+
+#[test]
+fn a_restored_archive_gets_carried_alerts_from_a_relay_that_has_not_met_it_since_its_backup() {
+    for byte_count in (200..4_000).step_by(200) {
+        let mut network = Network::for_alerts(&["*", "A", "A", "Z", "*"]);
+        let fleet = &mut network.fleet;
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        fleet.send_many_alerts(SENDER, "A", 40);
+        [ARCHIVE, RELAY].into_iter().for_each(|device| _ = fleet.run_meeting(SENDER, device, true));
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        network.dial_by_satellite([RELAY, ARCHIVE]);
+        network.run_until(400, |network| {
+            network.links[0].byte_count >= byte_count || network.links[0].get_dialer_progress().is_complete
+        });
+        network.links.clear();
+        network.meet_by_satellite([RELAY, ARCHIVE]);
+        assert_eq!(network.fleet.list_alerts(ARCHIVE).len(), 40, "cut after byte_count {byte_count}");
+
+        // The archive asks no more, so only the express uploads the alerts that the second archive has confirmed.
+        network.fleet.send_many_alerts(SENDER, "A", 40);
+        [4, RELAY].into_iter().for_each(|device| _ = network.fleet.run_meeting(SENDER, device, true));
+        network.meet_by_satellite([RELAY, ARCHIVE]);
+        let alert_count = network.fleet.list_alerts(ARCHIVE).len();
+        assert!((41..60).contains(&alert_count), "alert_count {alert_count}, byte_count {byte_count}");
+    }
+}
+
+/// An expected failure: journal/decisions/alerts.md#open.
+#[test]
+#[should_panic(expected = "the archive lacks alerts")]
+fn later_alerts_hide_a_loss_from_a_relay_that_has_not_met_the_archive() {
+    let mut network = Network::for_alerts(&["*", "A", "A", "Z"]);
+    let fleet = &mut network.fleet;
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    fleet.send_many_alerts(SENDER, "A", 40);
+    [ARCHIVE, RELAY].into_iter().for_each(|device| _ = fleet.run_meeting(SENDER, device, true));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_clocks(3_600);
+    fleet.send_many_alerts(CREW, "A", 40);
+    [ARCHIVE, RELAY].into_iter().for_each(|device| _ = fleet.run_meeting(CREW, device, true));
+    network.meet_by_satellite([RELAY, ARCHIVE]);
+    assert_eq!(network.fleet.list_alerts(ARCHIVE).len(), 80, "the archive lacks alerts");
+}
+
+#[test]
+fn an_archive_that_lacks_archived_entries_gets_carried_alerts() {
+    let (mut network, _) = create_network_with_relayed_alerts();
+    network.meet_by_satellite([RELAY, 4]);
+    assert_eq!(network.fleet.list_alerts(4).len(), 40);
+}
+
 #[test]
 fn wrong_clocks_neither_drop_nor_reorder_alerts() {
     let mut fleet = Fleet::new(&["*", "A", "A"]);
@@ -252,4 +336,32 @@ fn a_cursor_reports_arrivals_acknowledgements_joins_and_revocations_once() {
     assert_changes(&fleet, &[first]);
     fleet.revoke_devices(CREW, [SENDER as u32]);
     assert_changes(&fleet, &[first, second]);
+}
+
+#[test]
+fn a_tablet_that_left_a_closed_board_gets_its_alerts_for_their_lifetime() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "A", "A"]);
+    let (leaver, closer) = (3, 4);
+    fleet.send_alert(SENDER, "B", "Starts the alert clocks");
+    fleet.meet_all();
+    fleet.send_alert(SENDER, "A", "Evacuate");
+    let update = BoardUpdate { name: None, closed: Some(true) };
+    fleet.replicas[closer].update_board(fleet.boards[&'A'], update, None, fleet.now).unwrap();
+    fleet.flush(closer);
+    for device in [closer, CREW, leaver] {
+        fleet.run_meeting(device, ARCHIVE, false);
+        assert!(fleet.hash_board(device, 'A').is_none(), "device {device} has not left the closed board");
+    }
+    fleet.restart(CREW);
+    fleet.change_replica_set(leaver, "", "A");
+    for device in [SENDER, CREW, leaver] {
+        fleet.run_meeting(device, ARCHIVE, false);
+    }
+    assert_eq!(fleet.list_alert_texts(CREW), ["Starts the alert clocks", "Evacuate"]);
+    assert_eq!(fleet.list_alerts(leaver), []);
+
+    fleet.run_clocks(31 * 86_400);
+    fleet.send_alert(ARCHIVE, "A", "For those that keep the board");
+    fleet.meet_all();
+    assert_eq!(fleet.list_alerts(CREW), []);
 }

@@ -68,6 +68,25 @@ fn a_flooding_sender_displaces_only_its_own_alerts() {
 }
 
 #[test]
+fn a_relayed_alert_that_was_evicted_returns_after_a_join() {
+    for crew_boards in ["A", "AB"] {
+        let mut fleet = Fleet::new(&["*", "BZ", crew_boards, "Z", "Z"]);
+        let id = fleet.send_alert(SENDER, "B", "Evacuate");
+        [SENDER, CREW].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
+        fleet.change_replica_set(CREW, "", "B");
+        for sender in [SENDER, 3, 4, SENDER, 3] {
+            fleet.run_clocks(5_000);
+            (0..900).for_each(|_| _ = fleet.send_alert(sender, "Z", "Check"));
+            fleet.run_meeting(CREW, sender, true);
+        }
+        fleet.change_replica_set(CREW, "B", "");
+        assert_eq!(fleet.find_alert(CREW, id), None, "the alert was not evicted");
+        fleet.run_meeting(CREW, ARCHIVE, false);
+        assert!(fleet.find_alert(CREW, id).is_some(), "a tablet that had {crew_boards} lacks the alert");
+    }
+}
+
+#[test]
 fn an_alert_expires_after_30_days_of_running_time_and_does_not_return() {
     let mut fleet = Fleet::new(&["*", "A", "A"]);
     fleet.send_alert(SENDER, "A", "Evacuate");

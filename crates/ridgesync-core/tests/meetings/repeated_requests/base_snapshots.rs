@@ -7,6 +7,7 @@ use super::{
     ARCHIVE, MATE, TABLET, build_move, build_set, commit_request, create_fleet, deliver, read_entries,
     restore_tablet,
 };
+use crate::compression::evict_slots;
 use crate::fleet::Fleet;
 
 /// The tablet and the mate have evicted an entry on X and Y. Returns a backup of the tablet.
@@ -65,6 +66,14 @@ fn base_snapshots_outlast_a_restart_with_or_without_a_save_point() {
         fleet.replicas[device].save().unwrap();
         fleet.flush(device);
         fleet.restart(device);
+    });
+}
+
+#[test]
+fn base_snapshots_outlast_an_eviction_of_slots() {
+    check_exclusion(|fleet, device| {
+        evict_slots(fleet, device, 0);
+        assert_eq!(evict_slots(fleet, device, 0), 0);
     });
 }
 

@@ -6,9 +6,11 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::{Effect, ItemKey, Operation, SliceOperation, ValueRef, parse_slice};
+use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
-    BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, MemoryStore, Replica, ReplicaConfig, Stamp, Tuning,
+    BoardId, Delivery, DeviceId, Dot, DotSet, Entry, EntryRef, MemoryStore, Replica, ReplicaConfig, Stamp,
+    Tuning,
 };
 use serde_json::{Value, json};
 
@@ -28,6 +30,8 @@ struct History {
     random: ChaCha8Rng,
     /// Whether clocks can stand still or be wrong, so that stamps tie and a later copy can count.
     has_wrong_clocks: bool,
+    /// Whether the archive loses random entries of its log before each random meeting.
+    has_log_gaps: bool,
     /// The device and the operations of each request. The index is its `request_id`.
     requests: Vec<(usize, Vec<Operation>)>,
     /// The commits of each request, in order.
@@ -38,7 +42,7 @@ impl History {
     fn new(seed: u64, has_wrong_clocks: bool) -> Self {
         let fleet = Fleet::new(&["WXY", "WXYZ", "XY", "YZ", if seed % 4 == 3 { "WXYZ" } else { "*" }, ""]);
         let (random, requests, commits) = (ChaCha8Rng::seed_from_u64(seed), Vec::new(), BTreeMap::new());
-        let mut history = Self { fleet, random, has_wrong_clocks, requests, commits };
+        let mut history = Self { fleet, random, has_wrong_clocks, has_log_gaps: false, requests, commits };
         history.fleet.tuning = Tuning::from_seed(seed);
         (0..=HUB).for_each(|device| history.restore_device(device, history.copy_store(device)));
         (0..4).for_each(|_| history.commit_random_request(MATE));
@@ -110,7 +114,20 @@ impl History {
         self.fleet.now.wall_s += u64::from(!self.has_wrong_clocks || self.random.random_ratio(1, 4));
     }
 
+    /// Damages entries that the archive shows and another device has committed. The restored tablet can have lost its own.
+    fn damage_archive_log(&mut self) {
+        let view = self.fleet.replicas[HUB].view();
+        let authored =
+            view.visible_cut().filter_devices(|device| ![TABLET, HUB].contains(&(device.0 as usize)));
+        let dots = authored.iter().filter(|_| view.is_archive() && self.random.random_ratio(1, 3));
+        let deliveries = dots.map(|dot| Delivery::Damaged(dot.into())).collect();
+        apply_deliveries(&mut self.fleet.replicas[HUB], deliveries, self.fleet.now).unwrap();
+    }
+
     fn run_random_meeting(&mut self) {
+        if self.has_log_gaps {
+            self.damage_archive_log();
+        }
         let [dialer, listener] = [0, 1, 2, 3, HUB, GATEWAY].choose_multiple_array(&mut self.random).unwrap();
         if self.random.random_ratio(1, 4) {
             self.fleet.meet_briefly(dialer, listener, self.random.random_range(100..3_000));
@@ -360,4 +377,9 @@ fn edits_and_moves_that_follow_random_retries_count_and_the_retries_do_not() {
 #[test]
 fn one_copy_counts_with_equal_stamps_and_wrong_clocks() {
     run_seeds(|seed| run_mixed_history(History::new(seed, true)));
+}
+
+#[test]
+fn an_archive_excludes_retries_while_its_log_has_gaps() {
+    run_seeds(|seed| run_mixed_history(History { has_log_gaps: true, ..History::new(seed, false) }));
 }

@@ -98,6 +98,14 @@ pub enum Action {
     WriteOff {
         range_index: usize,
     },
+    /// Exports the boards whose bits are set.
+    ExportBundle {
+        board_mask: u32,
+    },
+    /// Imports the bundle that this many exports have followed, modulo their number.
+    ImportBundle {
+        age: usize,
+    },
 }
 
 #[derive(Clone)]
@@ -136,6 +144,24 @@ impl Plan {
             plan.draw_action(random);
         }
         plan
+    }
+
+    pub fn insert_bundle_actions(mut self) -> Self {
+        let random = &mut ChaCha8Rng::seed_from_u64(!self.seed);
+        for _ in 0..self.actions.len() / 3 {
+            let action = match random.random_bool(0.4) {
+                true => Action::ExportBundle {
+                    board_mask: *[0, u32::MAX, random.random()].choose(random).unwrap(),
+                },
+                false => {
+                    Action::ImportBundle { age: *[0, random.random_range(0..60)].choose(random).unwrap() }
+                }
+            };
+            let (index, device) =
+                (random.random_range(0..=self.actions.len()), random.random_range(0..self.count_devices()));
+            self.actions.insert(index, (device, action));
+        }
+        self
     }
 
     pub fn count_devices(&self) -> usize {

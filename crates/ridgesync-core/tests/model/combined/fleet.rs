@@ -33,6 +33,8 @@ pub struct Fleet {
     pub history: History,
     pub trace: Vec<serde_json::Value>,
     pub plan: Plan,
+    /// The latest first.
+    bundles: Vec<Vec<u8>>,
 }
 
 impl Fleet {
@@ -40,8 +42,8 @@ impl Fleet {
     pub fn new(plan: &Plan) -> Self {
         let network =
             Network { label: "session".into(), flushed_views: Some(Vec::new()), ..Network::default() };
-        let (boards, disks, history, trace) = Default::default();
-        let mut fleet = Self { network, boards, disks, history, trace, plan: plan.clone() };
+        let (boards, disks, history, trace, bundles) = Default::default();
+        let mut fleet = Self { network, boards, disks, history, trace, plan: plan.clone(), bundles };
         (0..plan.count_devices()).for_each(|_| _ = fleet.add_device());
         for _ in 0..plan.board_count {
             let (now, creator) = (fleet.network.get_time(0), &mut fleet.network.devices[0].replica);
@@ -154,6 +156,14 @@ impl Fleet {
                 let round_trip_ms = if is_metered { METERED_ROUND_TRIP_MS } else { 2 };
                 self.network.connect([index, peer], [relay, true], round_trip_ms);
                 self.run_last_connection(byte_limit, is_live);
+            }
+            Action::ExportBundle { board_mask } => {
+                let boards = self.boards.iter().enumerate().filter(|(bit, _)| board_mask >> bit & 1 == 1);
+                let bundle = self.network.export_bundle(index, &boards.map(|(_, board)| *board).collect());
+                self.bundles.insert(0, bundle);
+            }
+            Action::ImportBundle { age } if !self.bundles.is_empty() => {
+                self.network.import_bundle(index, &self.bundles[age % self.bundles.len()]);
             }
             Action::Disconnect => self.network.disconnect(index),
             Action::ToggleBoard(board) if !device.config.is_archive => {

@@ -35,8 +35,20 @@ impl Failure {
 }
 
 pub fn run_execution(seed: u64) {
+    check_plan(draw_plan(seed));
+}
+
+pub fn run_execution_with_bundles(seed: u64) {
+    check_plan(draw_plan(seed).insert_bundle_actions());
+}
+
+fn draw_plan(seed: u64) -> Plan {
     let names = std::env::var("RIDGESYNC_TRIGGERS").unwrap_or_else(|_| DEFAULT_TRIGGERS.to_owned());
-    let mut plan = Plan::draw(seed, &Vec::from_iter(names.split(',').map(Trigger::from_name)));
+    Plan::draw(seed, &Vec::from_iter(names.split(',').map(Trigger::from_name)))
+}
+
+fn check_plan(mut plan: Plan) {
+    let seed = plan.seed;
     if let Some(failure) = find_failure(&plan) {
         let Failure { message, trace } = shrink_plan(&mut plan, failure);
         let lines: Vec<String> = trace.iter().map(ToString::to_string).collect();

@@ -159,8 +159,19 @@ impl ItemHistory<'_> {
                     && requests.peek().is_some()
                     && requests.all(|request| !request.boards.contains(destination))
             };
+            // A move or a delete has followed it through a move that is written off, and could have been concurrent.
+            let lacks_departure = |commit: usize| {
+                let mut lost = self.writes.iter().filter(|(other, write)| {
+                    is_move(write) && self.history.is_written_off(*other) && !self.counted.contains(other)
+                });
+                lost.any(|(lost, _)| {
+                    commits[*lost].past.contains(&commit)
+                        && locations.iter().any(|(later, _)| commits[*later].past.contains(lost))
+                })
+            };
             if !moves().any(|(commit, write)| {
-                leads_to(write, destination) && (has_rival(*commit) || is_overtaken(*commit))
+                leads_to(write, destination)
+                    && (has_rival(*commit) || is_overtaken(*commit) || lacks_departure(*commit))
             }) {
                 return Err(format!("listed move: no move to {destination} has a concurrent move or delete"));
             }

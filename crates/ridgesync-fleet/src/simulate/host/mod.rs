@@ -7,6 +7,7 @@ mod retries;
 
 use std::collections::BTreeSet;
 
+use ridgesync_core::items::SlotEviction;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
     BoardId, Change, Context, Delivery, DeviceId, DotSet, Replica, ReplicaConfig, ReplicaError, Time, Tuning,
@@ -205,6 +206,10 @@ impl<'a> Host<'a> {
     pub fn maintain_replica(&mut self) {
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + MAINTENANCE_INTERVAL;
+            // Replicas share their decompressed slots, so only the small fleets of fault tests evict them.
+            if self.environment.options.disk_faults > 0 {
+                self.replica.evict_slots(&mut SlotEviction::new(0));
+            }
             self.write_and_record(|replica, now| replica.maintain(now));
         }
     }

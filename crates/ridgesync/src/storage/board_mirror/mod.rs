@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Replica, View};
 
-use self::records::{Update, decode_entries, decode_view, find_full_disk_offset, split_records};
+use self::records::{Layout, Update, decode_entries, decode_view};
 use crate::DiskStore;
 use crate::files::{is_file_at, open_private_file, replace_file_with};
 use crate::storage::store::{convert_io_error, read_intact_content};
@@ -213,7 +213,7 @@ impl BoardMirror {
     }
 
     /// Appends the update to the replica's view, if it can.
-    fn append_update(&mut self, replica: &Replica<DiskStore>) {
+    pub(super) fn append_update(&mut self, replica: &Replica<DiskStore>) {
         if let Ok(Some(update)) = self.write_update_start(replica.view(), replica.store()) {
             self.finish_update(update, true);
         }
@@ -226,7 +226,7 @@ impl BoardMirror {
     ) -> Result<Option<PreparedUpdate>, StoreError> {
         let is_disk_full = store.is_full();
         self.full_disk_offset = self.full_disk_offset.filter(|_| is_disk_full);
-        let Some(content) = &self.content else { return Ok(None) };
+        let Some(content) = &mut self.content else { return Ok(None) };
         let has_received_data = view.has_received_since(&content.view);
         // A rebuild repeats such an update from the mirror.
         let is_optional = is_disk_full && !has_received_data;
@@ -242,7 +242,11 @@ impl BoardMirror {
             has_full_disk_marker: is_optional,
         };
         match write_with_placeholder(&content.file, content.length, &update) {
-            Ok((_, last_record)) if last_record.is_empty() => Ok(None),
+            Ok((_, last_record)) if last_record.is_empty() => {
+                // The earlier view would keep evicted slots in memory.
+                content.view = view;
+                Ok(None)
+            }
             Ok((last_record_offset, last_record)) => Ok(Some(PreparedUpdate {
                 view,
                 dots,
@@ -281,10 +285,10 @@ impl BoardMirror {
 
     /// The file's content, if it ends with `view`.
     fn open_current_content(&mut self, view: &View) -> Option<Content> {
-        let bytes = read_intact_content(&self.path).ok()?;
-        let (record, length) = split_records(&bytes).last()?;
-        let is_current = length == bytes.len() as u64 && view.ends_board_update(record);
-        is_current.then(|| self.open_content(&bytes, view.clone()))?
+        let layout = File::open(&self.path).and_then(Layout::read).ok()?;
+        let is_current =
+            layout.length == self.read_file_length() && view.ends_board_update(&layout.last_record);
+        is_current.then(|| self.open_content(layout, view.clone()))?
     }
 
     /// The file's content up to its last whole update, if the cuts of that state are within those of the replica's view.
@@ -293,21 +297,18 @@ impl BoardMirror {
         let earlier = decode_view(&bytes, replica.store().device)?;
         let is_earlier = earlier.visible_cut().is_subset(view.visible_cut())
             && earlier.archived_cut().is_subset(view.archived_cut());
-        is_earlier.then(|| self.open_content(&bytes, earlier))?
+        is_earlier.then(|| self.open_content(Layout::read(&bytes[..]).ok()?, earlier))?
     }
 
-    /// Truncates the file after the last whole update of its `bytes`, which leads to `view`.
-    fn open_content(&mut self, bytes: &[u8], view: View) -> Option<Content> {
-        let mut end_offsets =
-            split_records(bytes).filter(|(record, _)| View::is_update_end(record)).map(|(_, offset)| offset);
-        let first_update_length = end_offsets.next()?;
-        let length = end_offsets.last().unwrap_or(first_update_length);
+    /// Truncates the file after the last whole update of its `layout`, which leads to `view`.
+    fn open_content(&mut self, layout: Layout, view: View) -> Option<Content> {
+        let Layout { length, first_update_length, dots, full_disk_offset, .. } = layout;
         let file = open_private_file(&self.path).ok()?;
-        if length < bytes.len() as u64 {
+        if length < file.metadata().ok()?.len() {
             file.set_len(length).ok()?;
         }
-        self.full_disk_offset = find_full_disk_offset(bytes);
-        let dots = decode_entries(&bytes[..length as usize]).map(|entry| entry.dot).collect();
+        self.full_disk_offset = full_disk_offset;
+        let dots = dots.into_iter().collect();
         Some(Content { file, view, dots, length, first_update_length, needs_sync: true })
     }
 

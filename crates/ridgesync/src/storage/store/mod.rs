@@ -4,6 +4,7 @@ mod bad_sectors;
 mod block;
 mod checkpoint;
 mod checksum;
+mod copy;
 mod counter;
 mod database;
 mod error;
@@ -31,6 +32,7 @@ use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
 pub(crate) use self::checksum::{read_checksummed, write_checksummed};
+pub(super) use self::copy::DatabaseSnapshot;
 pub use self::database::STORE_FORMAT_VERSION;
 use self::error::{DiskError, DiskResult};
 pub(crate) use self::error::{convert_io_error, is_space_error};
@@ -175,6 +177,11 @@ impl DiskStore {
             contents.recent.merge_oldest_runs(connection, MERGE_WRITER_COUNT)
         })?;
         Ok(!self.writer.borrow().committed.recent.is_empty())
+    }
+
+    /// See [`StoreWriter::use_archive_caches`].
+    pub(super) fn use_archive_caches(&self) {
+        self.writer.borrow_mut().use_archive_caches();
     }
 
     /// Runs the checkpoint that the last commit left for an idle moment. Nothing may be staged.

@@ -20,6 +20,8 @@ use super::run::{RangeCursor, Run, decode_run, merge_entries};
 
 /// Above this many bytes of rows, each write moves a share of the oldest writers to their blocks.
 const SOFT_LIMIT: u64 = 3 << 20;
+/// The same on an archive. Among thousands of writers, a move after `SOFT_LIMIT` rewrites a block for a few entries.
+const ARCHIVE_SOFT_LIMIT: u64 = 48 << 20;
 /// Writes of this many bytes in total move every writer. It bounds the rows at `SOFT_LIMIT` plus this.
 const MERGE_WINDOW: u64 = 2 << 20;
 /// The replay cost of a row, counted as bytes.
@@ -49,6 +51,7 @@ pub(super) struct RecentEntries {
     /// The updates for the next row: a writer and a run. An empty run drops the writer's earlier ones.
     updates: Vec<u8>,
     has_dropped_run: bool,
+    pub is_archive: bool,
 }
 
 /// A verified row of the `commits` table.
@@ -164,7 +167,7 @@ impl RecentEntries {
     ) -> DiskResult<()> {
         let measure =
             |entries: &[EntryRef<'_>]| entries.iter().map(|entry| entry.body.len() + 8).sum::<usize>();
-        let is_bulk = measure(entries) as u64 >= MERGE_WINDOW;
+        let is_bulk = measure(entries) as u64 >= MERGE_WINDOW && !self.is_archive;
         let length_before = self.updates.len();
         let mut full_runs = Vec::new();
         for entries in entries.chunk_by(|left, right| left.dot.writer == right.dot.writer) {
@@ -182,9 +185,14 @@ impl RecentEntries {
         });
         log::insert_entries(connection, &merged.collect::<Vec<_>>())?;
 
-        if self.get_replay_length() > SOFT_LIMIT {
+        let (soft_limit, merge_window) = if self.is_archive {
+            (ARCHIVE_SOFT_LIMIT, ARCHIVE_SOFT_LIMIT / 2)
+        } else {
+            (SOFT_LIMIT, MERGE_WINDOW)
+        };
+        if self.get_replay_length() > soft_limit {
             let added_length = (self.updates.len() - length_before) as u64 + ROW_OVERHEAD;
-            let writer_count = (self.runs.len() as u64 * added_length).div_ceil(MERGE_WINDOW);
+            let writer_count = (self.runs.len() as u64 * added_length).div_ceil(merge_window);
             self.merge_oldest_runs(connection, writer_count as usize)?;
         }
         Ok(())

@@ -242,6 +242,8 @@ fn a_torn_commit_is_whole_or_absent() {
     let (mut store, mut model) = (open_store(&directory), Model::default());
     let read_file = |extension| fs::read(get_database_path(&directory).with_extension(extension)).unwrap();
     for _ in 0..40 {
+        // A copy that a running checkpoint overtakes is a state that no crash leaves, since the next commit can reuse the log.
+        store.writer.borrow_mut().checkpointer.wait_for_thread();
         let (old_model, database, old_log) = (model.clone(), read_file("db"), read_file("db-wal"));
         (0..3).for_each(|_| model.write_randomly(&mut store, &mut random));
         store.commit().unwrap();

@@ -258,6 +258,15 @@ impl StoreWriter {
         self.reserve.has_space(length + MIN_REBUILD_LENGTH)
     }
 
+    /// Lets the writer use more memory for fewer reads and writes. Nothing may be staged.
+    pub(super) fn use_archive_caches(&mut self) {
+        self.staged.recent.is_archive = true;
+        self.committed.recent.is_archive = true;
+        if let Err(error) = self.connection.execute_batch("PRAGMA cache_size = -65536") {
+            tracing::warn!(%error, "cannot enlarge the page cache");
+        }
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         matches!(self.transaction, DatabaseTransaction::Idle)
     }

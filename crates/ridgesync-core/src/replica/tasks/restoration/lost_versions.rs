@@ -1,12 +1,14 @@
 //! Finds the versions that moves and repairs have copied from written-off entries (journal/decisions/write-offs.md).
 //!
 //! A device whose log has its whole visible cut searches before each flush. So a flushed state has no such version, and the
-//! next search only examines what has changed since. Another tablet can only examine its own entries, when it rebases.
+//! next search only examines what has changed since. An archive with gaps in its log does so for the tasks that no gap concerns.
+//! Another tablet can only examine its own entries, when it rebases.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crate::duplicates::LostVersions;
-use crate::items::{BoardMap, VersionSearch};
+use crate::items::{BoardMap, ItemKey, VersionSearch};
 use crate::replica::duplicates::record_notices;
 use crate::replica::staging::Staging;
 use crate::replica::tasks::repair::ImmediateRepair;
@@ -71,8 +73,11 @@ fn find_lost_versions(
     }
     let new_write_offs =
         state.notices().applied_write_offs().difference(flushed.notices().applied_write_offs());
+    let gaps = state.find_log_gaps();
+    // An entry that fills a gap can complete any task.
+    let was_searchable = can_find_originals(flushed) && flushed.find_log_gaps().is_subset(&gaps);
     let is_searched = scope == SearchScope::Staged
-        && (flushed.notices().applied_write_offs().is_empty() || can_find_originals(flushed))
+        && (flushed.notices().applied_write_offs().is_empty() || was_searchable)
         && new_write_offs.intersection(flushed.visible()).is_empty();
     let (no_boards, no_dots) = (BoardMap::default(), DotSet::new());
     let (earlier, earlier_cut) =
@@ -81,10 +86,28 @@ fn find_lost_versions(
     // Nearly every version is from a new entry.
     for dots in [&state.visible().difference(earlier_cut), earlier_cut] {
         if !search.is_finished() {
-            staging.store.scan_dots(dots, &mut |entry| search.remove_versions(entry, false))?;
+            staging
+                .store
+                .scan_dots(&dots.difference(&gaps), &mut |entry| search.remove_versions(entry, false))?;
         }
     }
-    Ok(build_report(&staging.state, &search))
+    if gaps.is_empty() || search.is_finished() {
+        return Ok(build_report(state, &search));
+    }
+    let mut versions = BTreeSet::new();
+    search.visit_remaining(|board, key, stamp| {
+        _ = versions.insert(((key.id.to_vec(), key.birth), stamp, board))
+    });
+    let tasks = versions.iter().map(|(task, ..)| task.clone()).collect();
+    let logged = state.select_logged_tasks(tasks, &staging.store)?;
+    versions.retain(|(task, ..)| logged.contains(task));
+    // A report without ids would also name the tasks that a gap concerns. The next search finds the other versions.
+    let report = LostVersions::new(state.notices().applied_write_offs(), |visit| {
+        for ((id, birth), stamp, board) in versions.iter().take(LostVersions::MAX_NAMED_COUNT) {
+            visit(*board, ItemKey { id, birth: *birth }, *stamp);
+        }
+    });
+    Ok((!versions.is_empty()).then(|| Notice::LostVersions(Arc::new(report))))
 }
 
 /// Reports the lost versions that this tablet's own unarchived entries would bring back in a rebase on `sources`, which adds
@@ -127,9 +150,10 @@ fn build_report(state: &State, search: &VersionSearch<'_>) -> Option<Notice> {
     })
 }
 
-/// Whether the log has the original of each version in the boards, unless that has been copied through a write-off.
+/// Whether the log has the original of each version in the boards, unless that has been copied through a write-off or is in
+/// one of [`State::find_log_gaps`].
 fn can_find_originals(state: &State) -> bool {
     state.keeps_whole_log()
         && !state.replacements().shows_written_off()
-        && state.visible().is_subset(state.whole())
+        && (state.role().is_archive() || state.visible().is_subset(state.whole()))
 }

@@ -2,6 +2,8 @@
 //! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
 //! that work for which its boards suffice.
 
+mod completion;
+mod foreign_translations;
 mod late_arrivals;
 pub mod lost_versions;
 mod redirections;
@@ -9,6 +11,7 @@ mod released_acceptances;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use self::foreign_translations::ForeignTranslationSearch;
 use self::late_arrivals::LateArrivalSearch;
 use self::lost_versions::exclude_lost_versions;
 use self::redirections::{RedirectionSearch, issue_redirections};
@@ -18,9 +21,10 @@ use super::repair::ImmediateRepair;
 use crate::causality::select_outside_past;
 use crate::items::{
     Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, build_import_repair,
-    build_orphan_repair, build_restoration, build_undeletion, build_value_restoration, can_identify_orphan,
-    find_overruled_delete, has_substituted_copy, is_orphan, may_have_unmarked_substitute,
-    may_show_ignored_import, needs_restoration, parse_slice, visit_changed_slots,
+    build_orphan_repair, build_provisional_restoration, build_restoration, build_undeletion,
+    build_value_restoration, can_identify_orphan, find_overruled_delete, has_substituted_copy, is_orphan,
+    may_have_unmarked_substitute, may_show_ignored_import, needs_restoration, parse_slice,
+    visit_changed_slots,
 };
 use crate::replica::staging::Staging;
 use crate::state::State;
@@ -45,6 +49,8 @@ pub struct SlotRestoration {
     /// The write-offs under which the rest was computed.
     write_offs: DotSet,
     examined_boards: BoardMap,
+    /// Whether the store says that its boards are examined, once that has been read.
+    is_completion_stored: Option<bool>,
     /// The slots for the next search.
     queued: Vec<SlotKey>,
     /// The slots to examine again once no entry is missing.
@@ -55,6 +61,8 @@ pub struct SlotRestoration {
     late_arrivals: LateArrivalSearch,
     /// Tablets have it too.
     redirections: RedirectionSearch,
+    /// Only tablets have it.
+    foreign_translations: ForeignTranslationSearch,
 }
 
 /// One pass over the log.
@@ -90,7 +98,9 @@ impl SlotRestoration {
         move_check: &mut MoveCheck,
         now: Time,
     ) -> Result<bool, StoreError> {
-        if self.redirections.run_step(staging, repair)? {
+        self.resume_examination(staging)?;
+        let notices = self.foreign_translations.find_notices(staging)?;
+        if issue_redirections(staging, repair, notices)? || self.redirections.run_step(staging, repair)? {
             return Ok(true);
         }
         if !(staging.state.role().is_archive() || staging.state.archived().is_empty())
@@ -150,8 +160,10 @@ impl SlotRestoration {
             if slot.id_bytes().is_empty() && !list_reopened_items(&staging.state, board).is_empty() {
                 return self.queued.push(get_slot_key());
             }
+            // An archive that cannot translate still restores expired values.
             if slot.is_provisional(board) {
-                return;
+                let needs_values = staging.state.role().is_archive() && slot.is_pending();
+                return self.queued.extend(needs_values.then(get_slot_key));
             }
             let has_write_offs = may_lack_operations(&staging.state, (board, slot.key()));
             let is_orphan = (staging.state.role().is_archive()
@@ -229,6 +241,15 @@ impl SlotRestoration {
                 continue;
             }
             let key = ItemKey { id: &id, birth };
+            let slot = staging.state.boards().get(&board).and_then(|slots| slots.get_slot_by_key(key));
+            if let Some(slot) = slot.filter(|slot| slot.is_provisional(board)) {
+                let log = Vec::from_iter(search.list_operations(&id));
+                let mut slices = build_provisional_restoration((board, slot), &log);
+                if !slices.is_empty() {
+                    repair.append_restoration(staging, &mut slices, now)?;
+                }
+                continue;
+            }
             let log = Vec::from_iter(search.list_operations(&id).filter(|logged| logged.has_key(key)));
             let is_log_complete =
                 is_log_complete || has_all_operations(&staging.state, key, search.list_operations(&id));
@@ -303,7 +324,13 @@ impl SlotRestoration {
 
     /// Has all slots examined again under `write_offs`.
     fn reset(&mut self, write_offs: DotSet) {
-        *self = Self { write_offs, redirections: std::mem::take(&mut self.redirections), ..Self::default() };
+        *self = Self {
+            write_offs,
+            is_completion_stored: self.is_completion_stored,
+            redirections: std::mem::take(&mut self.redirections),
+            foreign_translations: std::mem::take(&mut self.foreign_translations),
+            ..Self::default()
+        };
     }
 
     /// The running search, or a new one if slots are queued.

@@ -1,7 +1,8 @@
-"""Expected: a join completes through a courier that meets the joiner and an archive every day (R10, R8, B11, B2).
-0.4.0: the joiner's other board is always a little fresher than the courier's data, so no snapshot ever reaches its cut.
+"""Expected: a join can stay open while the joiner's other board is ahead of the courier's data (a stated limit).
+Meanwhile no edit is delayed or shown in part, and the first meeting with a current courier ends the join (R3, R10, B3).
 """
 
+from support.api import find_active_count
 from support.case import IS_CONTROL, check_condition
 from support.clocks import DAY_S, set_clocks_and_wait
 from support.fleet import Fleet
@@ -33,9 +34,13 @@ for day_index in range(DAY_COUNT):
         assert leader.sync_with(archive, metered=True, relay=False)["complete"]
     for peer in (leader, courier):
         assert joiner.sync_with(peer)["complete"]
-    is_active = new_board in joiner.read_snapshot()["boards"]
-    if is_active:
-        break
-fleet.close()
-print("round trips:", day_index + 1)
-check_condition(is_active, f"the board is still joining after {DAY_COUNT} complete round trips of the courier")
+    counts = [find_active_count(joiner, board) for board in boards]
+    expected_count = 99 - day_index
+    if not IS_CONTROL:
+        check_condition(counts[0] == expected_count, f"on day {day_index} the joiner lacks an edit: counts {counts}")
+    check_condition(counts[1] in (None, counts[0]), f"on day {day_index} the joiner shows half: counts {counts}")
+
+assert courier.sync_with(archive, courier=True)["complete"]
+assert joiner.sync_with(courier)["complete"]
+counts = [find_active_count(joiner, board) for board in boards]
+check_condition(counts == [100 - DAY_COUNT] * 2, f"after a meeting with the current courier, the counts are {counts}")

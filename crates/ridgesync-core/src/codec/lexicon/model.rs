@@ -1,0 +1,147 @@
+//! Codes a word of a lexicon that a stream has not had, in proportion to its frequency among such words.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use super::Lexicon;
+use super::parts::visit_words;
+use crate::DecodeError;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::vocabulary::Interner;
+
+/// The weights of a trained lexicon add up to about this. A weight is a count of [`DenseCounts`], which hold twice as much.
+///
+/// [`DenseCounts`]: crate::codec::entropy::counts::DenseCounts
+pub const TOTAL_WEIGHT: u64 = 1 << 23;
+
+/// The words of a lexicon, numbered in the order of its parts.
+#[derive(Default)]
+pub struct WordTable {
+    words: Interner,
+    runs: Vec<Run>,
+    /// For each part, the number of words up to its end.
+    part_ends: Vec<u32>,
+}
+
+/// Consecutive words with one weight.
+#[derive(Clone)]
+struct Run {
+    words: Range<u32>,
+    weight: u32,
+}
+
+impl WordTable {
+    /// Leaves out the words beyond twice [`TOTAL_WEIGHT`], and those that break the descending order of the classes.
+    pub fn new(parts: &[Bytes]) -> Self {
+        let (mut table, mut total) = (Self::default(), 0);
+        for part in parts {
+            visit_words(part, |(class, word)| {
+                let weight = get_weight(class);
+                total += u64::from(weight);
+                if total > 2 * TOTAL_WEIGHT || table.runs.last().is_some_and(|run| run.weight < weight) {
+                    return;
+                }
+                let index = table.words.push(word);
+                match table.runs.last_mut().filter(|run| run.weight == weight) {
+                    Some(run) => run.words.end += 1,
+                    None => table.runs.push(Run { words: index..index + 1, weight }),
+                }
+            });
+            table.part_ends.push(table.words.len());
+        }
+        table
+    }
+
+    pub fn has_word(&self, word: &[u8]) -> bool {
+        self.words.find(word).is_some()
+    }
+}
+
+/// The words of a lexicon that one stream has not had.
+pub struct LexiconModel {
+    table: Arc<WordTable>,
+    /// The number of words in the parts that the stream uses.
+    word_count: u32,
+    /// The positions of the remaining words of each run. A removed word is replaced by the run's last.
+    runs: Vec<Run>,
+    total_weight: u32,
+    /// For the words that are not at their own index: the word at each position, and the position of each word.
+    words: HashMap<u32, u32>,
+    positions: HashMap<u32, u32>,
+}
+
+impl LexiconModel {
+    pub fn new(lexicon: &Lexicon) -> Self {
+        let table = lexicon.load_table();
+        let word_count = table.part_ends[..lexicon.part_count].last().copied().unwrap_or(0);
+        let runs = table.runs.iter().take_while(|run| run.words.start < word_count);
+        let runs: Vec<Run> =
+            runs.map(|run| Run { words: run.words.start..run.words.end.min(word_count), ..*run }).collect();
+        let total_weight = runs.iter().map(Run::get_total_weight).sum();
+        Self {
+            table,
+            word_count,
+            runs,
+            total_weight,
+            words: HashMap::default(),
+            positions: HashMap::default(),
+        }
+    }
+
+    /// The index of `word`, if the stream's parts have it.
+    #[inline]
+    pub fn find_word(&self, word: &[u8]) -> Option<u32> {
+        self.table.words.find(word).filter(|&index| index < self.word_count)
+    }
+
+    /// Prepares calls of [`LexiconModel::find_word`] for `words`.
+    #[inline]
+    pub fn prefetch_words<'a>(&self, words: impl Iterator<Item = &'a [u8]>) {
+        let hashes: SmallVec<[u32; 16]> = words.map(|word| self.table.words.compute_hash(word)).collect();
+        self.table.words.prefetch(hashes.iter().copied());
+    }
+
+    /// Codes and removes the word at `index`, which has not been removed. Returns it with its weight.
+    pub fn code_word<C: Coder>(&mut self, coder: &mut C, index: u32) -> Result<(&[u8], u32), DecodeError> {
+        if self.total_weight == 0 {
+            return Err(DecodeError::Malformed("a stream names more new words than its lexicon has"));
+        }
+        let (part, mut start) = (coder.divide_interval(self.total_weight), 0);
+        let source = if C::IS_ENCODER { self.positions.get(&index).copied().unwrap_or(index) } else { 0 };
+        let is_selected = |run: &&mut Run| {
+            let end = start + run.get_total_weight();
+            let is_selected = if C::IS_ENCODER { source < run.words.end } else { part < end };
+            start = if is_selected { start } else { end };
+            is_selected
+        };
+        let run = self.runs.iter_mut().find(is_selected).expect("the runs have every remaining word");
+        let position = if C::IS_ENCODER { source } else { run.words.start + (part - start) / run.weight };
+        coder.select_parts(start + (position - run.words.start) * run.weight, run.weight);
+
+        run.words.end -= 1;
+        self.total_weight -= run.weight;
+        let last = self.words.remove(&run.words.end).unwrap_or(run.words.end);
+        let mut index = last;
+        if position < run.words.end {
+            index = self.words.insert(position, last).unwrap_or(position);
+            self.positions.insert(last, position);
+        }
+        Ok((self.table.words.get(index), run.weight))
+    }
+}
+
+impl Run {
+    #[inline]
+    fn get_total_weight(&self) -> u32 {
+        (self.words.end - self.words.start) * self.weight
+    }
+}
+
+/// The weight of a frequency `class`, which is below 64: about 2^(class / 2).
+pub fn get_weight(class: u8) -> u32 {
+    ((if class.is_multiple_of(2) { 128u64 } else { 181 } << (class / 2)).div_ceil(128)) as u32
+}

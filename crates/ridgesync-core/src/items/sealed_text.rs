@@ -1,0 +1,13 @@
+//! Text that a host has encrypted. The engine treats it as any other, except when it compares two commits of a request.
+
+/// Starts each sealed text.
+pub const SEALED_PREFIX: &str = "\0s:";
+
+/// The bytes after the prefix that are equal in each retry of a request. The rest can differ, since the key can.
+pub const SEALED_IDENTITY_LENGTH: usize = 24;
+
+/// The part of `text` that a retry repeats.
+pub(crate) fn select_repeated_part(text: &[u8]) -> &[u8] {
+    let identity = text.get(..SEALED_PREFIX.len() + SEALED_IDENTITY_LENGTH);
+    identity.filter(|identity| identity.starts_with(SEALED_PREFIX.as_bytes())).unwrap_or(text)
+}

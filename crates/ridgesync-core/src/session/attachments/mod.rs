@@ -1,0 +1,146 @@
+//! Exchanges attachments, after all else. See `docs/internals/attachments.md`.
+//!
+//! Each side states its offers and requests. The `receiver` chooses among the peer's offers, and the `sender` fills an idle link.
+
+mod messages;
+mod receiver;
+mod sender;
+mod store;
+
+use std::sync::Arc;
+
+pub(super) use self::messages::AttachmentMessage;
+use self::receiver::Receiver;
+use self::sender::Sender;
+pub use self::store::{
+    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
+};
+use super::channel::{Channel, Inputs, Peer};
+use super::wire::Message;
+
+/// What the rest of the session allows in one poll.
+#[derive(Clone, Copy)]
+pub(super) struct Allowance {
+    /// Whether this side's boards wait for nothing from the peer.
+    pub is_current: bool,
+    /// Whether no response uses this side's direction.
+    pub is_link_idle: bool,
+    /// Whether a crew mate downloads the uplink's relay data.
+    pub is_relay_delegated: bool,
+}
+
+pub(super) struct AttachmentExchange {
+    store: Arc<dyn AttachmentStore>,
+    sender: Sender,
+    receiver: Receiver,
+    /// The peer's statements that this side waits for, since they answer its first ones.
+    awaited_count: u32,
+}
+
+impl AttachmentExchange {
+    pub fn new(store: Arc<dyn AttachmentStore>, session_id: u64) -> Self {
+        Self { store, sender: Sender::default(), receiver: Receiver::new(session_id), awaited_count: 0 }
+    }
+
+    pub fn receive_message(
+        &mut self,
+        message: AttachmentMessage,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) {
+        let store = &*self.store;
+        match message {
+            AttachmentMessage::Statement { offers, requests } => {
+                self.sender.receive_requests(requests, store, inputs);
+                self.receiver.receive_offers(offers, store);
+            }
+            AttachmentMessage::Settled(count) => {
+                if self.sender.receive_settlement(count) {
+                    self.awaited_count = self.receiver.count_statements();
+                }
+            }
+            AttachmentMessage::Stored(ids) => {
+                ids.into_iter().for_each(|(id, is_archived)| store.record_holder(id, is_archived))
+            }
+            AttachmentMessage::Fetch { id, offset, is_awaited } => {
+                self.sender.open_upload(id, offset, is_awaited, store, channel)
+            }
+            AttachmentMessage::Cancel(id) => self.sender.cancel_upload(id),
+            AttachmentMessage::Bytes { id, offset, bytes } => {
+                self.receiver.receive_bytes(id, offset, &bytes, store, channel)
+            }
+            AttachmentMessage::Unavailable(id) => {
+                self.receiver.remove_offer(id, store);
+                self.sender.repeat_request(id);
+            }
+        }
+    }
+
+    pub fn poll_attachments(
+        &mut self,
+        allowance: Allowance,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) {
+        let store = &*self.store;
+        let Some(inventory) = peer.inventory.as_ref().filter(|_| allowance.is_current) else { return };
+        let (own_count, peer_count) =
+            (inputs.state.freshness().lag().archive_hop_count, inventory.archive_hop_count);
+        let is_local = !channel.link.is_uplink();
+        let (is_archive, is_peer_archive) = (inputs.state.role().is_archive(), inputs.config.is_peer_archive);
+        let scope = match (is_archive, is_peer_archive) {
+            (true, true) => OfferScope::All,
+            (false, true) => OfferScope::Unarchived,
+            _ if peer.is_relaying() && (is_local || is_nearer(peer_count, own_count)) => {
+                OfferScope::Unarchived
+            }
+            _ => OfferScope::Own,
+        };
+        let carries_requests = inputs.is_relaying() && !allowance.is_relay_delegated;
+        self.sender.poll_statement((scope, carries_requests), allowance.is_link_idle, store, inputs, channel);
+        let takes_unarchived = inputs.is_relaying() && (is_local || is_nearer(own_count, peer_count));
+        let interest = receiver::Interest { carries_requests, takes_unarchived };
+        self.receiver.poll_downloads(interest, store, inputs, channel);
+        if self.sender.has_answered() {
+            self.receiver.send_settlement(channel);
+        }
+        if allowance.is_link_idle {
+            self.sender.send_bytes(store, channel);
+        }
+    }
+
+    /// Whether the meeting may end: the peer has what it takes of the first offers, and this side what answers its first requests.
+    pub fn is_settled(&self) -> bool {
+        self.sender.is_settled() && self.receiver.has_settled(self.awaited_count)
+    }
+
+    /// Whether bytes are due in either direction.
+    pub fn is_busy(&self) -> bool {
+        self.sender.has_uploads() || self.receiver.has_downloads()
+    }
+}
+
+impl Drop for AttachmentExchange {
+    fn drop(&mut self) {
+        self.receiver.end_downloads(&*self.store);
+    }
+}
+
+/// Answers `message` for a host that stores no attachments, so that the peer does not wait.
+pub(super) fn settle_unread(message: &AttachmentMessage, statement_count: &mut u32, channel: &mut Channel) {
+    if matches!(message, AttachmentMessage::Statement { .. }) {
+        *statement_count += 1;
+        send_message(AttachmentMessage::Settled(*statement_count), channel);
+    }
+}
+
+/// Whether a tablet whose news of an archive has come over `hop_count` meetings is nearer to one than a tablet with `other_count`.
+/// One that has heard of none reports 0.
+fn is_nearer(hop_count: u8, other_count: u8) -> bool {
+    hop_count.wrapping_sub(1) < other_count.wrapping_sub(1)
+}
+
+fn send_message(message: AttachmentMessage, channel: &mut Channel) {
+    channel.send(Message::Attachments(message));
+}

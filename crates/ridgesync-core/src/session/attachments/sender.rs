@@ -1,0 +1,221 @@
+//! States this device's offers and requests, and sends the attachments that the peer fetches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::messages::AttachmentMessage;
+use super::send_message;
+use super::store::{AttachmentId, AttachmentRequest, AttachmentStore, MAX_REQUEST_HOP_COUNT, OfferScope};
+use crate::session::channel::{Channel, Inputs};
+
+/// The bytes in a frame on an uplink, on a local link, and on a local link with a large window.
+const UPLINK_FRAME_LENGTH: usize = 4 << 10;
+const LOCAL_FRAME_LENGTH: usize = 16 << 10;
+const MAX_FRAME_LENGTH: usize = 64 << 10;
+
+/// Bounds the buffers of a transfer on a fast link, whose window is far larger.
+const MAX_UNACKED_BYTES: u64 = 2 << 20;
+
+/// A statement of about 20 kB. One with more offers follows when the window has room.
+const MAX_OFFER_COUNT: usize = 1_024;
+
+/// An archive asks each tablet for this many of the attachments that it lacks. Their authors offer most of them anyway.
+const MAX_ARCHIVE_REQUEST_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct Sender {
+    /// The version of the store and the parameters for which all is stated.
+    stated: Option<(u64, OfferScope, bool)>,
+    /// Whether the first offers and requests have been sent, and whether the meeting waits for that.
+    has_stated_all: bool,
+    is_statement_due: bool,
+    offered: BTreeSet<AttachmentId>,
+    /// The hop count with which each open request was sent.
+    requested: BTreeMap<AttachmentId, u8>,
+    /// The peer's requests that no offer has answered.
+    peer_requests: BTreeSet<AttachmentId>,
+    has_new_requests: bool,
+    /// The statements that were sent, that the meeting waits for, and that the peer has settled.
+    sent_count: u32,
+    required_count: u32,
+    settled_count: u32,
+    uploads: BTreeMap<AttachmentId, Upload>,
+}
+
+struct Upload {
+    offset: u32,
+    length: u32,
+    is_awaited: bool,
+}
+
+impl Sender {
+    pub fn receive_requests(
+        &mut self,
+        requests: Vec<AttachmentRequest>,
+        store: &dyn AttachmentStore,
+        inputs: &Inputs<'_>,
+    ) {
+        self.has_new_requests |= !requests.is_empty();
+        self.peer_requests.extend(requests.iter().map(|request| request.id));
+        let count_hop = |AttachmentRequest { id, hop_count }| match inputs.state.role().is_archive() {
+            true => Some(AttachmentRequest { id, hop_count: MAX_REQUEST_HOP_COUNT }),
+            false => (inputs.is_relaying() && hop_count < MAX_REQUEST_HOP_COUNT)
+                .then(|| AttachmentRequest { id, hop_count: hop_count + 1 }),
+        };
+        store.carry_requests(requests.into_iter().filter_map(count_hop).collect());
+    }
+
+    /// The peer no longer has `id`, so it must get the request for that again.
+    pub fn repeat_request(&mut self, id: AttachmentId) {
+        self.requested.remove(&id);
+        self.stated = None;
+    }
+
+    /// Returns whether that completes the statements that the meeting waits for.
+    pub fn receive_settlement(&mut self, count: u32) -> bool {
+        let previous = std::mem::replace(&mut self.settled_count, count);
+        previous < self.required_count && self.required_count <= count
+    }
+
+    pub fn open_upload(
+        &mut self,
+        id: AttachmentId,
+        offset: u32,
+        is_awaited: bool,
+        store: &dyn AttachmentStore,
+        channel: &mut Channel,
+    ) {
+        match store.find_offer(id).filter(|offer| offset < offer.length) {
+            Some(offer) => _ = self.uploads.insert(id, Upload { offset, length: offer.length, is_awaited }),
+            None => self.withdraw_offer(id, channel),
+        }
+    }
+
+    pub fn cancel_upload(&mut self, id: AttachmentId) {
+        self.uploads.remove(&id);
+    }
+
+    pub fn has_uploads(&self) -> bool {
+        !self.uploads.is_empty()
+    }
+
+    /// Whether each request of the peer has had its offer, if there is one.
+    pub fn has_answered(&self) -> bool {
+        !self.has_new_requests
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_statement_due && self.has_answered() && self.settled_count >= self.required_count
+    }
+
+    /// Sends the offers and requests that are new to the peer, once no response uses the link.
+    pub fn poll_statement(
+        &mut self,
+        (scope, carries_requests): (OfferScope, bool),
+        is_link_idle: bool,
+        store: &dyn AttachmentStore,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) {
+        let parameters = Some((store.get_version(), scope, carries_requests));
+        if self.stated == parameters && !self.has_new_requests {
+            return;
+        }
+        let is_polling = inputs.state.role().is_archive() && !inputs.config.is_peer_archive;
+        // An archive's requests would otherwise add a round trip to every tablet's meeting.
+        let is_required = !(self.has_stated_all || (is_polling && !inputs.config.is_dialer));
+        if !is_link_idle || !has_window_room(channel) {
+            let has_content = || !store.list_offers(scope).is_empty() || !store.list_requests().is_empty();
+            self.is_statement_due = is_required && (self.is_statement_due || has_content());
+            return;
+        }
+        let mut offers = Vec::from_iter(self.peer_requests.iter().filter_map(|id| store.find_offer(*id)));
+        let is_answer = self.has_new_requests && !offers.is_empty();
+        for offer in &offers {
+            self.offered.insert(offer.id);
+            self.peer_requests.remove(&offer.id);
+        }
+        let mut unoffered = store.list_offers(scope);
+        unoffered.retain(|offer| !self.offered.contains(&offer.id));
+        let is_complete = unoffered.len() <= MAX_OFFER_COUNT;
+        unoffered.truncate(MAX_OFFER_COUNT);
+        self.offered.extend(unoffered.iter().map(|offer| offer.id));
+        offers.extend(unoffered);
+        let requests = self.select_requests(carries_requests, is_polling, store, inputs);
+        if !offers.is_empty() || !requests.is_empty() {
+            send_message(AttachmentMessage::Statement { offers, requests }, channel);
+            self.sent_count += 1;
+            if is_answer || is_required {
+                self.required_count = self.sent_count;
+            }
+        }
+        (self.has_stated_all, self.is_statement_due) =
+            (self.has_stated_all || is_complete, is_required && !is_complete);
+        (self.stated, self.has_new_requests) = (parameters.filter(|_| is_complete), false);
+    }
+
+    /// Sends one frame of the upload with the fewest remaining bytes, if the window of relay data has room.
+    pub fn send_bytes(&mut self, store: &dyn AttachmentStore, channel: &mut Channel) {
+        while channel.output.is_empty()
+            && has_window_room(channel)
+            && let Some((&id, upload)) = self
+                .uploads
+                .iter_mut()
+                .min_by_key(|(_, upload)| (!upload.is_awaited, upload.length - upload.offset))
+        {
+            let max_length = match channel.link.is_uplink() {
+                true => UPLINK_FRAME_LENGTH,
+                false => channel.link.get_bulk_frame_length().unwrap_or(LOCAL_FRAME_LENGTH),
+            };
+            let Some(bytes) = store.read_bytes(id, upload.offset, max_length.min(MAX_FRAME_LENGTH)) else {
+                self.withdraw_offer(id, channel);
+                continue;
+            };
+            let offset = upload.offset;
+            upload.offset += bytes.len() as u32;
+            if upload.offset >= upload.length {
+                self.uploads.remove(&id);
+            }
+            channel.is_output_timed = true;
+            return send_message(AttachmentMessage::Bytes { id, offset, bytes }, channel);
+        }
+    }
+
+    /// The requests that the peer has not been sent. `is_polling` limits them to a few, which differ between sessions.
+    fn select_requests(
+        &mut self,
+        carries_requests: bool,
+        is_polling: bool,
+        store: &dyn AttachmentStore,
+        inputs: &Inputs<'_>,
+    ) -> Vec<AttachmentRequest> {
+        let mut requests = store.list_requests();
+        let open = BTreeSet::from_iter(requests.iter().map(|request| request.id));
+        self.requested.retain(|id, _| open.contains(id));
+        requests.retain(|AttachmentRequest { id, hop_count }| {
+            (*hop_count == 0 || carries_requests)
+                && self.requested.get(id).is_none_or(|sent_count| hop_count < sent_count)
+        });
+        if is_polling && !requests.is_empty() {
+            let start = (inputs.hub.id as usize).wrapping_mul(MAX_ARCHIVE_REQUEST_COUNT) % requests.len();
+            requests.rotate_left(start);
+            requests.truncate(MAX_ARCHIVE_REQUEST_COUNT.saturating_sub(self.requested.len()));
+        }
+        self.requested.extend(requests.iter().map(|request| (request.id, request.hop_count)));
+        // No tablet carries an archive's request, since every one gets it.
+        requests
+            .iter_mut()
+            .filter(|_| is_polling)
+            .for_each(|request| request.hop_count = MAX_REQUEST_HOP_COUNT);
+        requests
+    }
+
+    fn withdraw_offer(&mut self, id: AttachmentId, channel: &mut Channel) {
+        self.uploads.remove(&id);
+        self.offered.remove(&id);
+        send_message(AttachmentMessage::Unavailable(id), channel);
+    }
+}
+
+fn has_window_room(channel: &Channel) -> bool {
+    channel.link.count_unacked_bytes() < channel.link.get_relay_window_bytes().min(MAX_UNACKED_BYTES)
+}

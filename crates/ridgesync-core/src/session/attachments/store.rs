@@ -1,0 +1,105 @@
+//! What sessions need from the host that stores attachments.
+
+use serde::{Deserialize, Serialize};
+
+use crate::DeviceId;
+
+/// A device carries a request that has passed fewer relays than this. It answers any.
+pub const MAX_REQUEST_HOP_COUNT: u8 = 3;
+
+/// Names an attachment among peers. The hash that decrypts it cannot be derived from this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct AttachmentId(pub [u8; 16]);
+
+/// An attachment that a device stores completely.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentOffer {
+    /// The attachment.
+    pub id: AttachmentId,
+    /// The length of its stored form, which is also what travels.
+    pub length: u32,
+    /// Whether an archive is known to store it.
+    pub is_archived: bool,
+}
+
+/// Which of its attachments a device offers unasked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OfferScope {
+    /// Those that were added here and are not archived.
+    Own,
+    /// All that are not archived.
+    Unarchived,
+    /// All.
+    All,
+}
+
+/// An attachment that a device lacks and asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachmentRequest {
+    /// The attachment.
+    pub id: AttachmentId,
+    /// The relays that carry it, the sender included. It is 0 if the sender needs the attachment itself.
+    pub hop_count: u8,
+}
+
+/// The session that downloads an attachment. Only one does at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Downloader {
+    /// Greater for a later session.
+    pub session_id: u64,
+    /// The sender.
+    pub peer: DeviceId,
+    /// The class of its link.
+    pub is_uplink: bool,
+}
+
+/// The answer to [`AttachmentStore::begin_download`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// The download starts at this offset.
+    Started(u32),
+    /// Another session has it for now.
+    Busy,
+    /// Neither it nor a longer one of the same rank fits.
+    NoRoom,
+    /// It is complete, or the offer is invalid.
+    Refused,
+}
+
+/// The attachments of one device, outside its replica. All sessions share it, and calls may block on the disk. The host polls
+/// its sessions again when the version changes.
+pub trait AttachmentStore: Send + Sync {
+    /// Changes with the results of the next four methods.
+    fn get_version(&self) -> u64;
+
+    /// The complete attachments in `scope`.
+    fn list_offers(&self, scope: OfferScope) -> Vec<AttachmentOffer>;
+
+    /// The attachment `id`, if it is complete.
+    fn find_offer(&self, id: AttachmentId) -> Option<AttachmentOffer>;
+
+    /// This device's requests, and those that it carries.
+    fn list_requests(&self) -> Vec<AttachmentRequest>;
+
+    /// The hop count of the open request for `id`, if there is one.
+    fn find_request(&self, id: AttachmentId) -> Option<u8>;
+
+    /// Carries those of `requests` whose attachments it lacks. Their hop counts include this device.
+    fn carry_requests(&self, requests: Vec<AttachmentRequest>);
+
+    /// Records that a peer stores `id`, and whether an archive does.
+    fn record_holder(&self, id: AttachmentId, is_archived: bool);
+
+    /// Makes room for `offer`, and assigns it to `downloader`.
+    fn begin_download(&self, offer: AttachmentOffer, downloader: Downloader) -> Admission;
+
+    /// Stores `bytes` at `offset`. The last ones make the attachment durable and complete. Returns false, and ends the download, if
+    /// the session no longer has it, a chunk is damaged or the write fails.
+    fn append_bytes(&self, id: AttachmentId, session_id: u64, offset: u32, bytes: &[u8]) -> bool;
+
+    /// Ends the download, if the session has it. The bytes so far stay.
+    fn end_download(&self, id: AttachmentId, session_id: u64);
+
+    /// Between 1 and `max_length` verified bytes at `offset` of a complete attachment.
+    fn read_bytes(&self, id: AttachmentId, offset: u32, max_length: usize) -> Option<Vec<u8>>;
+}

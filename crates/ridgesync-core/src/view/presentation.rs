@@ -1,0 +1,117 @@
+//! Lets a host show its clients other values than the engine stores, and withhold boards from them.
+//!
+//! A presentation is no part of the state, so nothing that is stored or sent can depend on it.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+
+use crate::items::{BoardMap, BoardState, Value};
+use crate::state::State;
+use crate::{BoardId, Notice, ReplicaError, SignedNotice, View};
+
+/// What a [`View`] shows in place of its stored boards, names and alerts.
+pub trait Presentation: Debug + Send + Sync {
+    /// The active boards that clients may read.
+    fn boards(&self) -> &BoardMap;
+
+    /// The access group of a board, if it has one, and whether clients are refused it.
+    fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction>;
+
+    /// What clients see of a name, an alert's text, or a value of a restricted board. `None` withholds it.
+    fn present_value(&self, value: Value) -> Option<Value>;
+}
+
+/// A board as the engine has it.
+#[derive(Clone, Copy, Debug)]
+pub struct StoredBoard<'a> {
+    /// The name at its creation, if that has arrived.
+    pub first_name: Option<&'a str>,
+    /// Its slots, if it is active.
+    pub slots: Option<&'a BoardState>,
+}
+
+/// See [`Presentation::find_restriction`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Restriction {
+    /// The name of the group.
+    pub access_group: String,
+    /// Whether this device lacks its grant.
+    pub is_forbidden: bool,
+}
+
+/// The notices of the kind [`Notice::Statement`] in one state. Cloning is O(1).
+#[derive(Clone, Debug, Default)]
+pub struct Statements(OrdMap<Notice, SignedNotice>);
+
+impl Statements {
+    pub(crate) fn new(state: &State) -> Self {
+        Self(state.notices().all().clone())
+    }
+
+    /// Ascending by content.
+    pub fn iter(&self) -> impl Iterator<Item = &SignedNotice> {
+        let later = self.0.range(Notice::Statement(Arc::default())..).map(|(_, signed)| signed);
+        later.take_while(|signed| matches!(signed.notice, Notice::Statement(_)))
+    }
+
+    /// Whether there is none.
+    pub fn is_empty(&self) -> bool {
+        self.iter().next().is_none()
+    }
+
+    /// True only if both are equal. It takes constant time.
+    pub fn is_same(&self, other: &Self) -> bool {
+        self.0.ptr_eq(&other.0)
+    }
+}
+
+impl View {
+    /// The same state with `presentation`, or with none.
+    pub fn with_presentation(&self, presentation: Option<Arc<dyn Presentation>>) -> Self {
+        Self(self.0.clone(), presentation)
+    }
+
+    /// The authority's statements that have reached this device.
+    pub fn get_statements(&self) -> Statements {
+        Statements::new(&self.0)
+    }
+
+    /// `board` without any presentation.
+    pub fn get_stored_board(&self, board: BoardId) -> StoredBoard<'_> {
+        let first_name = self.0.directory().names().get(&board).map(AsRef::as_ref);
+        StoredBoard { first_name, slots: self.0.get_board(board).ok() }
+    }
+
+    /// The restriction of `board` under this view's presentation.
+    pub fn find_restriction(&self, board: BoardId) -> Option<Restriction> {
+        self.1.as_ref()?.find_restriction(self.get_stored_board(board))
+    }
+
+    /// Fails if this view's presentation refuses clients `board`.
+    pub fn check_access(&self, board: BoardId) -> Result<(), ReplicaError> {
+        match self.find_restriction(board) {
+            Some(Restriction { access_group, is_forbidden: true }) => {
+                Err(ReplicaError::BoardForbidden { board: Some(board), access_group })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Replaces `values`, which are stored on `board`, by what clients see.
+    pub fn present_values<'a>(&self, board: BoardId, values: impl IntoIterator<Item = &'a mut Value>) {
+        let Some(presentation) = self.1.as_ref().filter(|_| self.find_restriction(board).is_some()) else {
+            return;
+        };
+        for value in values {
+            *value = presentation.present_value(value.clone()).unwrap_or_else(|| "\u{fffd}".into());
+        }
+    }
+
+    /// What clients see of a name or an alert's text.
+    pub(super) fn present_text(&self, text: &str) -> Option<String> {
+        let Some(presentation) = &self.1 else { return Some(text.to_owned()) };
+        if let Value::Text(text) = presentation.present_value(text.into())? { Some(text) } else { None }
+    }
+}

@@ -1,0 +1,71 @@
+//! Blocking wrappers for attachments.
+
+use std::path::Path;
+
+use ridgesync::attachments::{AttachmentState, AttachmentStatus};
+use ridgesync_core::items::{BlobHash, BlobReference};
+
+use crate::bundles::open_file;
+use crate::node::Node;
+use crate::types::RidgesyncError;
+
+/// The field value that refers to an attachment.
+#[derive(uniffi::Record)]
+pub struct Blob {
+    /// The SHA-256 of its bytes, as 64 hexadecimal digits.
+    pub hash: BlobHash,
+    /// Its length in bytes.
+    pub size: u64,
+}
+
+uniffi::custom_type!(BlobReference, Blob, {
+    remote,
+    lower: |reference| Blob { hash: reference.hash(), size: reference.size() },
+    try_lift: |blob| Ok(BlobReference::new(blob.hash, blob.size).map_err(|error| RidgesyncError::new("invalid_request", error))?),
+});
+
+/// Where an attachment is, as far as this device knows.
+#[uniffi::remote(Enum)]
+pub enum AttachmentState {
+    Absent,
+    Requested,
+    Saved,
+    Forwarded,
+    Archived,
+}
+
+/// The state of one attachment.
+#[uniffi::remote(Record)]
+pub struct AttachmentStatus {
+    /// Where it is.
+    pub state: AttachmentState,
+    /// Its length in bytes, once a peer has offered it.
+    pub size: Option<u64>,
+    /// How many of those bytes are here.
+    pub received_bytes: u64,
+}
+
+#[uniffi::export]
+impl Node {
+    /// Stores the file at `path`, of up to 100 MiB, and returns a field value for it after the disk sync.
+    pub fn add_attachment(&self, path: &str) -> Result<BlobReference, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.add_attachment(open_file(path)?))?)
+    }
+
+    /// Replaces the file at `path` by the attachment, and returns true. If it is not here, requests it from peers and returns false.
+    pub fn save_attachment(&self, hash: BlobHash, path: &str) -> Result<bool, RidgesyncError> {
+        let reader = self.runtime.block_on(self.node.open_attachment(hash))?;
+        Ok(reader.map(|reader| reader.save_as(Path::new(path))).transpose()?.is_some())
+    }
+
+    /// Says where the attachment is. It requests nothing.
+    pub fn get_attachment_status(&self, hash: BlobHash) -> Result<AttachmentStatus, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.get_attachment_status(hash))?)
+    }
+
+    /// Ends the request for the attachment, and removes this device's copy. Without `force`, it refuses one that may be the only copy.
+    #[uniffi::method(default(force = false))]
+    pub fn remove_attachment(&self, hash: BlobHash, force: bool) -> Result<(), RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.remove_attachment(hash, force))?)
+    }
+}

@@ -1,0 +1,266 @@
+//! The attachments and requests of a device in memory, and which attachments give way to which.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, Downloader};
+use serde::{Deserialize, Serialize};
+
+use super::format::{Flags, HEADER_LENGTH};
+
+/// The most requests of this device, and the most that it carries. The oldest gives way.
+const MAX_REQUEST_COUNT: usize = 1_024;
+
+/// A carried request ends after this long, unless a peer renews it.
+const REQUEST_LIFETIME_S: u64 = 2 * 86_400;
+
+/// Other devices' attachments displace those that were used here from at most this fraction of the budget.
+const RELAY_SHARE_DIVISOR: u64 = 4;
+
+pub(super) struct Entry {
+    /// Of the complete stored form.
+    pub length: u32,
+    pub flags: Flags,
+    pub last_use_s: u64,
+    /// `None` once it is complete.
+    pub download: Option<Download>,
+}
+
+#[derive(Default)]
+pub(super) struct Download {
+    /// Locked during writes, which the index is not.
+    pub progress: Arc<Mutex<Progress>>,
+    /// The session that has it, and the monotonic time of its last bytes.
+    pub claim: Option<(Downloader, u64)>,
+    /// Whether another session waits for the end of that claim.
+    pub is_contended: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Progress {
+    pub stored_length: u32,
+    /// The end of the chunks that were verified in this run.
+    pub verified_length: u32,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Request {
+    pub hop_count: u8,
+    pub since_s: u64,
+}
+
+/// The order in which attachments are evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    /// No device is known to wait for it.
+    Cached,
+    /// It is on its way to an archive or a requester. Its author still has it.
+    Carried,
+    Used,
+    /// It may be the only copy.
+    Pinned,
+}
+
+#[derive(Default)]
+pub(super) struct Index {
+    /// An archive evicts only downloads that no session has.
+    is_archive: bool,
+    entries: BTreeMap<AttachmentId, Entry>,
+    /// The complete ones that are not archived.
+    unarchived: BTreeSet<AttachmentId>,
+    used_bytes: u64,
+    pub requests: BTreeMap<AttachmentId, Request>,
+}
+
+impl Entry {
+    pub fn is_pinned(&self) -> bool {
+        self.flags.is_own && !self.flags.is_archived
+    }
+
+    pub fn count_bytes(&self) -> u64 {
+        HEADER_LENGTH + u64::from(self.length)
+    }
+
+    fn get_rank(&self) -> Rank {
+        match &self.download {
+            _ if self.is_pinned() => Rank::Pinned,
+            _ if self.flags.is_used => Rank::Used,
+            Some(download) if download.claim.is_some() => Rank::Carried,
+            None if !self.flags.is_archived => Rank::Carried,
+            _ => Rank::Cached,
+        }
+    }
+
+    fn is_claimed(&self) -> bool {
+        self.download.as_ref().is_some_and(|download| download.claim.is_some())
+    }
+}
+
+impl Index {
+    pub fn new(is_archive: bool) -> Self {
+        Self { is_archive, ..Self::default() }
+    }
+
+    pub fn get_entry(&self, id: AttachmentId) -> Option<&Entry> {
+        self.entries.get(&id)
+    }
+
+    pub fn get_download(&mut self, id: AttachmentId) -> Option<&mut Download> {
+        self.entries.get_mut(&id)?.download.as_mut()
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.used_bytes
+    }
+
+    pub fn find_offer(&self, id: AttachmentId) -> Option<AttachmentOffer> {
+        let entry = self.entries.get(&id).filter(|entry| entry.download.is_none())?;
+        Some(AttachmentOffer { id, length: entry.length, is_archived: entry.flags.is_archived })
+    }
+
+    pub fn list_ids(&self) -> impl Iterator<Item = AttachmentId> {
+        self.entries.keys().copied()
+    }
+
+    pub fn list_unarchived(&self) -> impl Iterator<Item = (AttachmentId, &Entry)> {
+        self.unarchived.iter().map(|id| (*id, &self.entries[id]))
+    }
+
+    /// A complete `entry` ends the request for it.
+    pub fn insert_entry(&mut self, id: AttachmentId, entry: Entry) {
+        self.remove_entry(id);
+        if entry.download.is_none() {
+            self.requests.remove(&id);
+            self.unarchived.extend((!entry.flags.is_archived).then_some(id));
+        }
+        self.used_bytes += entry.count_bytes();
+        self.entries.insert(id, entry);
+    }
+
+    pub fn remove_entry(&mut self, id: AttachmentId) -> Option<Entry> {
+        self.unarchived.remove(&id);
+        self.entries.remove(&id).inspect(|entry| self.used_bytes -= entry.count_bytes())
+    }
+
+    /// Returns whether the request is new, or nearer than the known one.
+    pub fn insert_request(
+        &mut self,
+        AttachmentRequest { id, hop_count }: AttachmentRequest,
+        wall_s: u64,
+    ) -> bool {
+        let known_count = self.requests.get(&id).map(|known| known.hop_count);
+        // An echo from another relay renews nothing.
+        if self.find_offer(id).is_some() || known_count.is_some_and(|known_count| known_count < hop_count) {
+            return false;
+        }
+        if known_count == Some(hop_count) && hop_count > 1 {
+            return false;
+        }
+        self.requests.insert(id, Request { hop_count, since_s: wall_s });
+        let list_others = || {
+            self.requests
+                .iter()
+                .filter(|(other, request)| **other != id && (request.hop_count == 0) == (hop_count == 0))
+        };
+        if self.requests.len() > MAX_REQUEST_COUNT
+            && list_others().count() >= MAX_REQUEST_COUNT
+            && let Some((&oldest, _)) = list_others().min_by_key(|(_, request)| request.since_s)
+        {
+            self.requests.remove(&oldest);
+        }
+        known_count != Some(hop_count)
+    }
+
+    /// Returns whether any has expired.
+    pub fn expire_requests(&mut self, wall_s: u64) -> bool {
+        let previous_count = self.requests.len();
+        self.requests.retain(|_, request| {
+            request.hop_count == 0 || request.since_s.abs_diff(wall_s) < REQUEST_LIFETIME_S
+        });
+        self.requests.len() < previous_count
+    }
+
+    /// The attachments to evict, so that `excess_bytes` are freed for one of `needed_bytes`. Fails with the bytes that must stay.
+    pub fn select_evictions(
+        &self,
+        excess_bytes: u64,
+        needed_bytes: u64,
+        is_used: bool,
+        budget_bytes: u64,
+    ) -> Result<Vec<AttachmentId>, u64> {
+        if excess_bytes == 0 {
+            return Ok(Vec::new());
+        }
+        let carried = self.entries.values().filter(|entry| entry.get_rank() == Rank::Carried);
+        let has_share =
+            carried.map(Entry::count_bytes).sum::<u64>() + needed_bytes <= budget_bytes / RELAY_SHARE_DIVISOR;
+        // Two downloads that evicted each other would both never end.
+        let is_evictable = |entry: &Entry| match entry.get_rank() {
+            _ if self.is_archive => entry.download.is_some() && !entry.is_claimed(),
+            Rank::Cached => true,
+            Rank::Carried => is_used,
+            Rank::Used => (is_used || has_share) && !entry.is_claimed(),
+            Rank::Pinned => false,
+        };
+        let mut candidates = Vec::from_iter(self.entries.iter().filter(|(_, entry)| is_evictable(entry)));
+        candidates.sort_by_key(|(_, entry)| (entry.get_rank(), entry.last_use_s));
+        let (mut freed_bytes, mut evicted) = (0, Vec::new());
+        for (id, entry) in candidates {
+            if freed_bytes >= excess_bytes {
+                break;
+            }
+            freed_bytes += entry.count_bytes();
+            evicted.push(*id);
+        }
+        if freed_bytes >= excess_bytes { Ok(evicted) } else { Err(self.used_bytes - freed_bytes) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BUDGET_BYTES: u64 = 800;
+
+    /// Each takes 100 bytes, and is named by its index.
+    fn build_index(flags: &[Flags]) -> Index {
+        let mut index = Index::default();
+        for (number, &flags) in (0..).zip(flags) {
+            let entry = Entry {
+                length: 100 - HEADER_LENGTH as u32,
+                flags,
+                last_use_s: number.into(),
+                download: None,
+            };
+            index.insert_entry(AttachmentId([number; 16]), entry);
+        }
+        index
+    }
+
+    #[test]
+    fn an_unarchived_own_attachment_stays_and_relayed_ones_take_only_their_share() {
+        let (carried, cached) = (Flags::default(), Flags { is_archived: true, ..Flags::default() });
+        let (own, used) =
+            (Flags { is_own: true, is_used: true, ..carried }, Flags { is_used: true, ..cached });
+        let index = build_index(&[own, used, carried, cached, used]);
+        let select = |excess_bytes, needed_bytes, is_used| {
+            let ids = index.select_evictions(excess_bytes, needed_bytes, is_used, BUDGET_BYTES)?;
+            Ok::<_, u64>(Vec::from_iter(ids.iter().map(|id| id.0[0])))
+        };
+        assert_eq!(select(400, 400, true), Ok(vec![3, 2, 1, 4]));
+        assert_eq!(select(401, 401, true), Err(100));
+        assert_eq!(select(200, 100, false), Ok(vec![3, 1]));
+        assert_eq!(select(200, 200, false), Err(400));
+    }
+
+    #[test]
+    fn only_the_requester_renews_a_carried_request() {
+        let (mut index, id) = (Index::default(), AttachmentId([1; 16]));
+        for (hop_count, expires) in [(2, true), (1, false), (0, false)] {
+            assert!(index.insert_request(AttachmentRequest { id, hop_count }, 0));
+            assert!(!index.insert_request(AttachmentRequest { id, hop_count }, REQUEST_LIFETIME_S));
+            assert_eq!(index.expire_requests(REQUEST_LIFETIME_S), expires, "hop_count {hop_count}");
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The operator's side: granting and withdrawing access.
+//!
+//! The fleet directory records each statement before any node gets it, and also learns those that the node has. So
+//! either may be outdated, and repeating a call completes it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use ridgesync_core::{DeviceId, Notice, SignedNotice};
+
+use super::cipher::GroupId;
+use super::keys::{Epoch, EpochKey};
+use super::statement::{GroupState, SignedStatement, Statement, collect_groups};
+use crate::files::replace_file;
+use crate::identity::{DeviceRecord, LockedAuthority, validate_name};
+use crate::{Error, Result};
+
+const FILE_NAME: &str = "statements.json";
+
+/// The most devices with a grant of one group. A withdrawal sends each device of the fleet about 95 bytes for each.
+pub const MAX_GROUP_MEMBER_COUNT: usize = 1000;
+
+/// Statements stay below 1 kB, so that a short meeting passes on some of a rotation.
+const KEYS_PER_STATEMENT: usize = 10;
+const DEVICES_PER_STATEMENT: usize = 200;
+/// What one call adds to a bucket, which an interrupted meeting repeats: about 15 kB.
+const STATEMENTS_PER_BUCKET: usize = 16;
+
+/// Gives `devices` the key of `group`, which the first grant creates. `known` are the statements of a running node, from
+/// [`Node::list_statements`](crate::Node::list_statements). Returns those to [submit](crate::Node::submit_notices) to it.
+pub fn grant_access(
+    fleet_directory: &Path,
+    group: &str,
+    devices: &[DeviceId],
+    known: &[SignedNotice],
+) -> Result<Vec<SignedNotice>> {
+    validate_name("access group", group)?;
+    StatementFile::update(fleet_directory, known, |file| {
+        let mut groups = collect_groups(file.statements.values());
+        let state = groups.remove(group).unwrap_or_default();
+        if let Some(other) = groups.keys().find(|other| GroupId::new(other) == GroupId::new(group)) {
+            return Err(Error::InvalidArgument(format!("access group {group:?} has the hash of {other:?}")));
+        }
+        let member_count = BTreeSet::from_iter(state.list_members().iter().chain(devices)).len();
+        if member_count > MAX_GROUP_MEMBER_COUNT {
+            return Err(Error::InvalidArgument(format!(
+                "access group {group:?} would have {member_count} devices, which exceeds the limit {MAX_GROUP_MEMBER_COUNT}"
+            )));
+        }
+        let lacks_key =
+            |device: &DeviceId| state.find_grant(*device).is_none_or(|(epoch, _)| *epoch < state.epoch);
+        file.add_grants(group, state.epoch, BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)))
+    })
+}
+
+/// Ends the grants of `devices`, and gives the other members of `group` a new key. See [`grant_access`].
+pub fn withdraw_access(
+    fleet_directory: &Path,
+    group: &str,
+    devices: &[DeviceId],
+    known: &[SignedNotice],
+) -> Result<Vec<SignedNotice>> {
+    StatementFile::update(fleet_directory, known, |file| {
+        let state = collect_groups(file.statements.values()).remove(group).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "no access group has the name {group:?}; `ridgesync groups` lists them"
+            ))
+        })?;
+        if let Some(device) = devices.iter().find(|&&device| !state.has_had_grant(device)) {
+            let message = format!("device {} has never had a grant of access group {group:?}", device.0);
+            return Err(Error::InvalidArgument(message));
+        }
+        file.rotate_key(group, &state, devices)
+    })
+}
+
+/// Withdraws every grant of the devices that the register has as revoked. See [`grant_access`].
+pub fn withdraw_revoked_devices(fleet_directory: &Path, known: &[SignedNotice]) -> Result<Vec<SignedNotice>> {
+    StatementFile::update(fleet_directory, known, |file| {
+        collect_groups(file.statements.values())
+            .iter()
+            .try_for_each(|(group, state)| file.rotate_key(group, state, &[]))
+    })
+}
+
+/// The statements of a locked fleet directory.
+struct StatementFile {
+    authority: LockedAuthority,
+    path: PathBuf,
+    statements: BTreeMap<Notice, SignedNotice>,
+    /// Not signed yet.
+    added: Vec<Statement>,
+}
+
+impl StatementFile {
+    /// Records `known` and what `change` adds, and returns the statements that `known` lacks.
+    fn update(
+        fleet_directory: &Path,
+        known: &[SignedNotice],
+        change: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Vec<SignedNotice>> {
+        let mut file = Self::open(fleet_directory)?;
+        let recorded_count = file.statements.len();
+        for signed in known {
+            if !file.insert_statement(signed.clone()) {
+                let directory = fleet_directory.display();
+                return Err(Error::InvalidArgument(format!(
+                    "the node belongs to another fleet than {directory}"
+                )));
+            }
+        }
+        change(&mut file)?;
+        file.sign_added();
+        if file.statements.len() > recorded_count {
+            let statements =
+                Vec::from_iter(file.statements.values().filter_map(SignedStatement::from_notice));
+            let json = serde_json::to_vec_pretty(&statements).expect("statements have only string keys");
+            replace_file(&file.path, &json).map_err(Error::for_path("write", &file.path))?;
+        }
+        known.iter().for_each(|signed| _ = file.statements.remove(&signed.notice));
+        Ok(file.statements.into_values().collect())
+    }
+
+    fn open(fleet_directory: &Path) -> Result<Self> {
+        let (authority, path) = (LockedAuthority::open(fleet_directory)?, fleet_directory.join(FILE_NAME));
+        let recorded: Vec<SignedStatement> = match fs::read(&path) {
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Vec::new(),
+            json => serde_json::from_slice(&json.map_err(Error::for_path("read", &path))?)
+                .map_err(|reason| Error::invalid_file(&path, reason))?,
+        };
+        let mut file = Self { authority, path, statements: BTreeMap::new(), added: Vec::new() };
+        match recorded.iter().all(|text| text.to_notice().is_ok_and(|signed| file.insert_statement(signed))) {
+            true => Ok(file),
+            false => {
+                Err(Error::invalid_file(&file.path, "a signature does not match; restore it from a backup"))
+            }
+        }
+    }
+
+    /// Returns false if the authority has not signed it.
+    fn insert_statement(&mut self, signed: SignedNotice) -> bool {
+        let is_valid = self.statements.contains_key(&signed.notice)
+            || matches!(signed.notice, Notice::Statement(_)) && self.authority.trust.is_authentic(&signed);
+        if is_valid {
+            self.statements.entry(signed.notice.clone()).or_insert(signed);
+        }
+        is_valid
+    }
+
+    /// Withdraws the members among `devices`, and the revoked ones. Without any, the key stays.
+    fn rotate_key(&mut self, group: &str, state: &GroupState, devices: &[DeviceId]) -> Result<()> {
+        let (withdrawn, kept): (Vec<_>, Vec<_>) = state.list_members().into_iter().partition(|&member| {
+            devices.contains(&member)
+                || self.authority.find_record(member).is_some_and(|record| record.is_revoked)
+        });
+        if withdrawn.is_empty() {
+            return Ok(());
+        }
+        let epoch = state.epoch.checked_add(1).ok_or_else(|| {
+            Error::InvalidArgument(format!(
+                "access group {group:?} has had the limit of {} rotations",
+                Epoch::MAX
+            ))
+        })?;
+        for devices in withdrawn.chunks(DEVICES_PER_STATEMENT) {
+            self.added.push(Statement::Withdrawal {
+                group: group.to_owned(),
+                epoch,
+                devices: devices.to_vec(),
+            });
+        }
+        self.add_grants(group, epoch, kept)
+    }
+
+    fn add_grants(
+        &mut self,
+        group: &str,
+        epoch: Epoch,
+        devices: impl IntoIterator<Item = DeviceId>,
+    ) -> Result<()> {
+        let key = EpochKey::derive(&self.authority.get_seed(), group, epoch);
+        let wrap_key = |device: DeviceId| {
+            let record = self.authority.find_record(device);
+            if let Some(DeviceRecord { name, is_revoked: true, .. }) = record {
+                return Err(Error::InvalidArgument(format!("device {} ({name:?}) is revoked", device.0)));
+            }
+            let public_key =
+                record.and_then(|record| hex::decode(record.public_key.as_ref()?).ok()?.try_into().ok());
+            let wrapped = public_key.and_then(|public_key| key.wrap_for(public_key, group, epoch)).ok_or_else(|| {
+                Error::InvalidArgument(format!(
+                    "the register lacks the key of device {}, since a delegate or an earlier release has enrolled it; run \
+                     `ridgesync enrollment certificate` on it, and give the output to `ridgesync enrollment register`",
+                    device.0
+                ))
+            })?;
+            Ok((device, wrapped))
+        };
+        for keys in devices.into_iter().map(wrap_key).collect::<Result<Vec<_>>>()?.chunks(KEYS_PER_STATEMENT)
+        {
+            self.added.push(Statement::Grant { group: group.to_owned(), epoch, keys: keys.to_vec() });
+        }
+        Ok(())
+    }
+
+    /// Puts them in the emptiest buckets, since a peer that lacks them is sent the rest of those too.
+    fn sign_added(&mut self) {
+        let mut lengths = [0; Notice::BUCKET_COUNT];
+        for notice in self.statements.keys() {
+            if let Notice::Statement(content) = notice {
+                content
+                    .first()
+                    .iter()
+                    .for_each(|&&bucket| lengths[usize::from(bucket) % lengths.len()] += content.len());
+            }
+        }
+        let mut buckets = Vec::from_iter(0..Notice::BUCKET_COUNT as u8);
+        buckets.sort_by_key(|&bucket| lengths[usize::from(bucket)]);
+        for (statements, &bucket) in self.added.chunks(STATEMENTS_PER_BUCKET).zip(buckets.iter().cycle()) {
+            let signed =
+                statements.iter().map(|statement| self.authority.sign_notice(statement.to_notice(bucket)));
+            self.statements.extend(signed.map(|signed| (signed.notice.clone(), signed)));
+        }
+    }
+}

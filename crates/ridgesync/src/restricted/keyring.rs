@@ -1,0 +1,118 @@
+//! The groups that a device knows of, the keys that it has, and which group a board belongs to.
+
+use std::collections::BTreeMap;
+
+use ridgesync_core::items::{BoardState, ValueRef};
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{BoardId, Delivery, DeviceId, Replica, SignedNotice, Statements, StoredBoard, Time};
+
+use super::cipher::{GroupCipher, GroupId};
+use super::statement::{Statement, collect_groups};
+use crate::DiskStore;
+
+/// What one set of statements gives one device.
+#[derive(Debug, Default)]
+pub(super) struct Keyring {
+    names: BTreeMap<GroupId, String>,
+    /// Of the groups whose grant the device has.
+    ciphers: BTreeMap<GroupId, GroupCipher>,
+}
+
+/// Whether a board is restricted, which never changes once it is known.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum BoardKind {
+    Ordinary,
+    Restricted(GroupId),
+    /// Neither its name nor a value has arrived.
+    Unknown,
+}
+
+impl Keyring {
+    pub fn new(statements: &Statements, device: DeviceId, seed: &[u8; 32]) -> Self {
+        let mut keyring = Self::default();
+        for (name, state) in collect_groups(statements.iter()) {
+            let group = GroupId::new(&name);
+            if let Some((epoch, wrapped)) = state.find_grant(device) {
+                match wrapped.unwrap_with(seed, &name, *epoch) {
+                    Some(key) => drop(keyring.ciphers.insert(group, GroupCipher::new(group, *epoch, key))),
+                    None => tracing::warn!(group = name, "the grant is for another key than this device's"),
+                }
+            }
+            keyring.names.insert(group, name);
+        }
+        keyring
+    }
+
+    pub fn get_cipher(&self, group: GroupId) -> Option<&GroupCipher> {
+        self.ciphers.get(&group)
+    }
+
+    pub fn get_name(&self, group: GroupId) -> String {
+        self.names.get(&group).cloned().unwrap_or_else(|| group.to_string())
+    }
+
+    pub fn has_grants(&self) -> bool {
+        !self.ciphers.is_empty()
+    }
+
+    pub fn has_same_keys(&self, other: &Self) -> bool {
+        let get_key = |(group, cipher): (&GroupId, &GroupCipher)| (*group, cipher.get_epoch());
+        self.ciphers.iter().map(get_key).eq(other.ciphers.iter().map(get_key))
+    }
+}
+
+impl BoardKind {
+    /// The first name of a restricted board is sealed, and so is each of its values.
+    pub fn new(StoredBoard { first_name, slots }: StoredBoard<'_>) -> Self {
+        let group =
+            first_name.map(|name| GroupId::parse(name.as_bytes())).or_else(|| find_first_group(slots?));
+        group.map_or(Self::Unknown, |group| group.map_or(Self::Ordinary, Self::Restricted))
+    }
+}
+
+/// Ingests `notices`, and stages a change for the active boards that `device` thereby gains or loses.
+pub(crate) fn ingest_notices(
+    replica: &mut Replica<DiskStore>,
+    notices: Vec<SignedNotice>,
+    device: DeviceId,
+    now: Time,
+) -> Result<(), StoreError> {
+    let is_named =
+        notices.iter().filter_map(Statement::parse).any(|statement| statement.names_device(device));
+    let earlier = is_named.then(|| list_granted_groups(replica, device));
+    replica.ingest(Delivery::Notices(notices), now)?;
+    let Some(earlier) = earlier else { return Ok(()) };
+    let (later, view) = (list_granted_groups(replica, device), replica.create_staged_view());
+    let list_boards = |included: &[GroupId], excluded: &[GroupId]| {
+        let is_selected = |board: &BoardId| {
+            matches!(BoardKind::new(view.get_stored_board(*board)),
+                BoardKind::Restricted(group) if included.contains(&group) && !excluded.contains(&group))
+        };
+        view.boards().keys().copied().filter(is_selected).collect()
+    };
+    replica.announce_access(list_boards(&later, &earlier), list_boards(&earlier, &later));
+    Ok(())
+}
+
+fn list_granted_groups(replica: &Replica<DiskStore>, device: DeviceId) -> Vec<GroupId> {
+    let groups = collect_groups(replica.get_staged_statements().iter());
+    groups
+        .iter()
+        .filter(|(_, state)| state.find_grant(device).is_some())
+        .map(|(name, _)| GroupId::new(name))
+        .collect()
+}
+
+/// The group of the first value of an item on `slots`, if there is one.
+fn find_first_group(slots: &BoardState) -> Option<Option<GroupId>> {
+    slots.slots().filter(|slot| !slot.id().is_empty()).find_map(|slot| {
+        let value = slot
+            .parse()
+            .content
+            .fields
+            .iter()
+            .map(|field| field.value)
+            .find(|value| *value != ValueRef::Null)?;
+        Some(if let ValueRef::Text(text) = value { GroupId::parse(text) } else { None })
+    })
+}

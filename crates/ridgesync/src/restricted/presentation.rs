@@ -1,0 +1,211 @@
+//! Views for clients: restricted boards are decrypted, or absent without their grant.
+//!
+//! The decrypted boards are copies in memory, which follow the stored ones slot by slot. So queries need no knowledge of them.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use imbl::ordmap::DiffItem;
+use ridgesync_core::items::{BoardMap, BoardState, Operation, Slot, Value, ValueRef};
+use ridgesync_core::{AlertCursor, AlertInfo, BoardId, Presentation, Restriction, StoredBoard, View};
+
+use super::BoardAccess;
+use super::cipher::{GroupCipher, GroupId};
+use super::keyring::{BoardKind, Keyring};
+use crate::history::HistoryChange;
+
+/// Stands for a value whose key this device lacks in spite of its grant.
+const UNREADABLE_TEXT: &str = "\u{fffd}";
+
+/// What a follower of alerts has read, and with which keys.
+#[derive(Default)]
+pub(crate) struct AlertPosition {
+    cursor: AlertCursor,
+    keyring: Arc<Keyring>,
+}
+
+/// The active boards of the last view that was presented.
+#[derive(Default)]
+pub(super) struct BoardCache {
+    keyring: Arc<Keyring>,
+    stored: BoardMap,
+    /// `stored` without the forbidden boards.
+    permitted: BoardMap,
+    /// `permitted` with the decrypted copies.
+    presented: BoardMap,
+    decrypted_ids: BTreeSet<BoardId>,
+    /// A name can arrive without a change of its board.
+    unnamed_ids: BTreeSet<BoardId>,
+}
+
+#[derive(Debug)]
+struct ClientPresentation {
+    keyring: Arc<Keyring>,
+    boards: BoardMap,
+}
+
+impl BoardAccess {
+    /// `view` as clients may see it.
+    pub(crate) fn present_view(&self, view: View) -> View {
+        self.build_view(view, |cache| &cache.presented)
+    }
+
+    /// Like [`BoardAccess::present_view`], but the slots stay sealed, so that they match the log.
+    pub(crate) fn filter_view(&self, view: View) -> View {
+        self.build_view(view, |cache| &cache.permitted)
+    }
+
+    /// Like [`BoardAccess::present_view`], but without any board, so that an alert never waits for their decryption.
+    pub(crate) fn present_text_only(&self, view: View) -> View {
+        let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
+        present_text_with(view, keyring)
+    }
+
+    /// The alerts that are new or may have changed since `position`, which it advances. An alert can arrive before its key,
+    /// and is new when that does.
+    pub(crate) fn list_changed_alerts(&self, view: View, position: &mut AlertPosition) -> Vec<AlertInfo> {
+        let Some(keyring) = self.get_keyring(view.get_statements()) else {
+            return view.list_changed_alerts(&mut position.cursor);
+        };
+        let earlier_keyring = std::mem::replace(&mut position.keyring, keyring.clone());
+        let presented = present_text_with(view.clone(), keyring);
+        let changed = presented.list_changed_alerts(&mut position.cursor);
+        if earlier_keyring.has_same_keys(&position.keyring) {
+            return changed;
+        }
+        let changed_ids = BTreeSet::from_iter(changed.iter().map(|alert| alert.id));
+        let (earlier, mut alerts) = (present_text_with(view, earlier_keyring), presented.list_alerts());
+        alerts.retain(|alert| changed_ids.contains(&alert.id) || earlier.is_alert_hidden(alert.id));
+        alerts
+    }
+
+    fn build_view(&self, view: View, select: fn(&BoardCache) -> &BoardMap) -> View {
+        let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
+        let (view, mut cache) = (view.with_presentation(None), self.boards.lock());
+        cache.update(&view, &keyring);
+        view.with_presentation(Some(Arc::new(ClientPresentation { keyring, boards: select(&cache).clone() })))
+    }
+}
+
+fn present_text_with(view: View, keyring: Arc<Keyring>) -> View {
+    view.with_presentation(Some(Arc::new(ClientPresentation { keyring, boards: BoardMap::new() })))
+}
+
+impl BoardCache {
+    /// Takes time in proportion to the slots that differ from the last view, which may be a later one.
+    fn update(&mut self, view: &View, keyring: &Arc<Keyring>) {
+        if !self.keyring.has_same_keys(keyring) {
+            *self = Self { keyring: keyring.clone(), ..Self::default() };
+        }
+        let earlier = std::mem::replace(&mut self.stored, view.boards().clone());
+        let changed = earlier.diff(view.boards()).map(|item| match item {
+            DiffItem::Add(board, _)
+            | DiffItem::Update { new: (board, _), .. }
+            | DiffItem::Remove(board, _) => *board,
+        });
+        let named =
+            self.unnamed_ids.iter().filter(|&&board| view.get_stored_board(board).first_name.is_some());
+        for board in BTreeSet::from_iter(changed.chain(named.copied())) {
+            self.update_board(view, board, earlier.get(&board));
+        }
+    }
+
+    fn update_board(&mut self, view: &View, board: BoardId, earlier: Option<&BoardState>) {
+        let stored = view.get_stored_board(board);
+        let was_decrypted = self.decrypted_ids.remove(&board);
+        let copy = self.presented.remove(&board).filter(|_| was_decrypted);
+        self.permitted.remove(&board);
+        self.unnamed_ids.remove(&board);
+        let Some(slots) = view.boards().get(&board) else { return };
+        self.unnamed_ids.extend(stored.first_name.is_none().then_some(board));
+        let presented = match BoardKind::new(stored) {
+            BoardKind::Ordinary | BoardKind::Unknown => slots.clone(),
+            BoardKind::Restricted(group) => {
+                let Some(cipher) = self.keyring.get_cipher(group) else { return };
+                self.decrypted_ids.insert(board);
+                decrypt_board(cipher, board, slots, earlier.zip(copy))
+            }
+        };
+        self.permitted.insert(board, slots.clone());
+        self.presented.insert(board, presented);
+    }
+}
+
+impl Presentation for ClientPresentation {
+    fn boards(&self) -> &BoardMap {
+        &self.boards
+    }
+
+    fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction> {
+        let BoardKind::Restricted(group) = BoardKind::new(board) else { return None };
+        let is_forbidden = self.keyring.get_cipher(group).is_none();
+        Some(Restriction { access_group: self.keyring.get_name(group), is_forbidden })
+    }
+
+    fn present_value(&self, value: Value) -> Option<Value> {
+        let Some((text, group)) = find_sealed_text(value.as_ref()) else { return Some(value) };
+        self.keyring.get_cipher(group)?.open_value(text, &mut Vec::new())?.to_value()
+    }
+}
+
+/// Decrypts the values in the operations of `changes`, which were read from `view`.
+pub(crate) fn present_changes<'a>(view: &View, changes: impl IntoIterator<Item = &'a mut HistoryChange>) {
+    for HistoryChange { ops, board_ops, other_ops, lost, .. } in changes {
+        for operation in
+            ops.iter_mut().chain(board_ops).chain(other_ops).chain(lost.iter_mut().map(|lost| &mut lost.op))
+        {
+            match operation {
+                Operation::Create { board, fields, .. } => view.present_values(*board, fields.values_mut()),
+                Operation::Set { board, fields, .. } => {
+                    view.present_values(*board, fields.values_mut().flatten())
+                }
+                Operation::Add { .. } | Operation::Move { .. } | Operation::Delete { .. } => {}
+            }
+        }
+    }
+}
+
+/// `slot` of `board` with its values in place of the sealed ones.
+pub(super) fn decrypt_slot(cipher: &GroupCipher, board: BoardId, slot: &Slot) -> Slot {
+    let mut buffers = Vec::new();
+    let mut data = slot.parse();
+    buffers.resize(data.content.fields.len(), Vec::new());
+    for (field, buffer) in data.content.fields.iter_mut().zip(&mut buffers) {
+        if let Some((text, _)) = find_sealed_text(field.value) {
+            field.value = open_text(cipher, text, buffer);
+        }
+    }
+    let decrypted = data.to_slot(board, &mut Vec::with_capacity(slot.as_bytes().len()));
+    if slot.id().as_bytes() == slot.id_bytes() { decrypted } else { decrypted.with_suffix(true) }
+}
+
+/// `earlier` is another state of the board, and its decrypted copy.
+fn decrypt_board(
+    cipher: &GroupCipher,
+    board: BoardId,
+    slots: &BoardState,
+    earlier: Option<(&BoardState, BoardState)>,
+) -> BoardState {
+    let update_copy = |(earlier, mut copy): (&BoardState, BoardState)| {
+        for (_, slot) in earlier.diff(slots).filter(|(earlier, later)| earlier != later) {
+            // Only an expiry or a replacement removes a slot.
+            copy.overwrite_slot(decrypt_slot(cipher, board, slot?));
+        }
+        Some(copy)
+    };
+    earlier.and_then(update_copy).unwrap_or_else(|| {
+        let mut copy = BoardState::default();
+        for slot in slots.slots() {
+            copy.push_slot(decrypt_slot(cipher, board, slot)).expect("the slots of a board ascend");
+        }
+        copy
+    })
+}
+
+fn find_sealed_text(value: ValueRef<'_>) -> Option<(&[u8], GroupId)> {
+    if let ValueRef::Text(text) = value { Some((text, GroupId::parse(text)?)) } else { None }
+}
+
+fn open_text<'a>(cipher: &GroupCipher, text: &[u8], buffer: &'a mut Vec<u8>) -> ValueRef<'a> {
+    cipher.open_value(text, buffer).unwrap_or(ValueRef::Text(UNREADABLE_TEXT.as_bytes()))
+}

@@ -1,0 +1,209 @@
+//! A verified copy of a data directory, whose node may be running in this process or in another.
+//!
+//! The files are copied in the order of their writes, reversed: `commit-count`, the mirror, the database, and then those that
+//! the database refers to. So the copy is a directory that a power loss could have left.
+
+use std::ffi::OsStr;
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use ridgesync_core::store::StoreError;
+use serde::Serialize;
+
+use super::store::{DatabaseSnapshot, DirectoryLock, MIRROR_FILE_NAME, STORE_DIRECTORY_NAME};
+use crate::files::{
+    check_empty_directory, create_private_directory, is_temporary_file, open_private_file, replace_file,
+    sync_directory, sync_parent_directory,
+};
+use crate::identity::IDENTITY_FILE_NAME;
+use crate::{DeviceInfo, DiskStore, Error, Result, read_device_info};
+
+/// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
+const OMITTED_PREFIXES: [&str; 10] = [
+    "api-address",
+    "board-mirror",
+    "history-index",
+    "lineage",
+    "lock",
+    "lost+found",
+    "pending-salvage",
+    "quarantine",
+    "salvage",
+    "unread-mirror",
+];
+
+/// What [`create_backup`] has written.
+#[derive(Clone, Debug, Serialize)]
+pub struct BackupReport {
+    /// The device whose directory it is.
+    #[serde(flatten)]
+    pub info: DeviceInfo,
+    /// The length of all its files.
+    pub total_bytes: u64,
+}
+
+/// Writes a data directory with every write that `data_directory` had acknowledged at the call, and verifies each checksum
+/// of its store. The node keeps running, if it does. `on_progress` gets the copied and the total bytes of the database.
+///
+/// `output_directory` must be missing or empty, and a failure leaves it empty. It gets the device's identity last, so no
+/// node starts on an interrupted backup.
+pub fn create_backup(
+    data_directory: &Path,
+    output_directory: &Path,
+    mut on_progress: impl FnMut(u64, u64),
+) -> Result<BackupReport> {
+    let info = read_device_info(data_directory)?;
+    let lock = lock_output_directory(data_directory, output_directory)?;
+    let result = copy_data_directory(data_directory, &lock, &info, &mut on_progress);
+    if result.is_err() {
+        for entry in fs::read_dir(output_directory).into_iter().flatten().flatten() {
+            if entry.file_name() != "lost+found" {
+                let _ = fs::remove_file(entry.path()).or_else(|_| fs::remove_dir_all(entry.path()));
+            }
+        }
+    }
+    result.map(|total_bytes| BackupReport { info, total_bytes })
+}
+
+fn lock_output_directory(data_directory: &Path, output_directory: &Path) -> Result<DirectoryLock> {
+    check_empty_directory("output directory", output_directory)?;
+    let source = fs::canonicalize(data_directory).map_err(Error::for_path("resolve", data_directory))?;
+    let target =
+        std::path::absolute(output_directory).map_err(Error::for_path("resolve", output_directory))?;
+    if target
+        .ancestors()
+        .find_map(|path| fs::canonicalize(path).ok())
+        .is_some_and(|path| path.starts_with(&source))
+    {
+        let (output, data) = (output_directory.display(), data_directory.display());
+        return Err(Error::InvalidArgument(format!(
+            "output directory {output} is inside data directory {data}"
+        )));
+    }
+    create_private_directory(output_directory).map_err(Error::for_path("create", output_directory))?;
+    let lock = DirectoryLock::acquire(output_directory)?;
+    // Fails if a concurrent backup has finished since the check.
+    let store_directory = output_directory.join(STORE_DIRECTORY_NAME);
+    check_empty_directory("output directory", &store_directory)?;
+    create_private_directory(&store_directory).map_err(Error::for_path("create", &store_directory))?;
+    Ok(lock)
+}
+
+/// Returns the number of bytes.
+fn copy_data_directory(
+    source: &Path,
+    lock: &DirectoryLock,
+    info: &DeviceInfo,
+    on_progress: &mut dyn FnMut(u64, u64),
+) -> Result<u64> {
+    let target = &lock.path;
+    let copy_named = |name: &Path| copy_path(&source.join(name), &target.join(name));
+    let store_directory = Path::new(STORE_DIRECTORY_NAME);
+    copy_named(&store_directory.join("commit-count"))?;
+    copy_named(MIRROR_FILE_NAME.as_ref())?;
+    if DiskStore::exists(source)? || source.join(MIRROR_FILE_NAME).exists() {
+        let (snapshot, _source_lock) = begin_snapshot(source)?;
+        copy_named(&store_directory.join("lost-entries"))?;
+        snapshot
+            .copy_to(target, on_progress)
+            .map_err(|error| describe_failure(error.into(), source, target))?;
+        verify_store(lock, info).map_err(|error| describe_failure(error, source, target))?;
+    }
+    for entry in fs::read_dir(source).map_err(Error::for_path("list", source))? {
+        let name = entry.map_err(Error::for_path("list", source))?.file_name();
+        let is_omitted = OMITTED_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix));
+        if !is_omitted
+            && ![STORE_DIRECTORY_NAME, MIRROR_FILE_NAME, IDENTITY_FILE_NAME].map(OsStr::new).contains(&&*name)
+        {
+            copy_named(name.as_ref())?;
+        }
+    }
+    let identity_path = target.join(IDENTITY_FILE_NAME);
+    let identity = fs::read(source.join(IDENTITY_FILE_NAME)).map_err(Error::for_path("read", source))?;
+    sync_directory(&target.join(store_directory))
+        .and_then(|()| sync_directory(target))
+        .and_then(|()| replace_file(&identity_path, &identity))
+        .and_then(|()| sync_parent_directory(target))
+        .map(|()| measure_path(target))
+        .map_err(Error::for_path("write to", target))
+}
+
+/// Locks a stopped node's directory only if its disk is too full for a shared connection.
+fn begin_snapshot(source: &Path) -> Result<(DatabaseSnapshot, Option<DirectoryLock>)> {
+    let check_no_rebuild = || match source.join("salvage").exists() {
+        true => Err(Error::InvalidArgument(format!(
+            "the store of data directory {} is being rebuilt; let its node finish that, and repeat the backup",
+            source.display()
+        ))),
+        false => Ok(()),
+    };
+    check_no_rebuild()?;
+    let result = DatabaseSnapshot::begin(source, false).map(|snapshot| (snapshot, None)).or_else(|error| {
+        let lock = DirectoryLock::acquire(source).map_err(|_| error)?;
+        DatabaseSnapshot::begin(source, true).map(|snapshot| (snapshot, Some(lock)))
+    });
+    check_no_rebuild()?;
+    result.map_err(|error| Error::Io {
+        action: format!("read the store of {}", source.display()),
+        cause: io::Error::other(format!(
+            "{error}. If its node has started on a full disk, stop it for the backup"
+        )),
+    })
+}
+
+/// Changes neither the database, which may have an earlier format, nor the record of its lost commits.
+fn verify_store(lock: &DirectoryLock, info: &DeviceInfo) -> Result<()> {
+    let store = DiskStore::open_locked(lock.clone(), info.device)?;
+    store.check_integrity()?;
+    store.check_entries()?;
+    drop(store);
+    // Only a running node needs that space.
+    let _ = fs::remove_file(lock.path.join(STORE_DIRECTORY_NAME).join("reserve"));
+    Ok(())
+}
+
+fn describe_failure(error: Error, source: &Path, target: &Path) -> Error {
+    let action = format!("copy the store of {} to {}", source.display(), target.display());
+    let cause = match error {
+        Error::Store(StoreError::Full) => ErrorKind::StorageFull.into(),
+        Error::Store(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_))) => {
+            io::Error::other(format!("{error}. Keep the earlier backups"))
+        }
+        error => io::Error::other(error.to_string()),
+    };
+    Error::Io { action, cause }
+}
+
+/// Copies and syncs a file or a directory, without temporary files and those that the node removes meanwhile.
+fn copy_path(source: &Path, target: &Path) -> Result<()> {
+    let describe_error =
+        |cause| Error::Io { action: format!("copy {} to {}", source.display(), target.display()), cause };
+    let Some(metadata) = ignore_missing(fs::metadata(source)).map_err(describe_error)? else { return Ok(()) };
+    if metadata.is_dir() {
+        create_private_directory(target).map_err(describe_error)?;
+        for entry in ignore_missing(fs::read_dir(source)).map_err(describe_error)?.into_iter().flatten() {
+            let name = entry.map_err(describe_error)?.file_name();
+            copy_path(&source.join(&name), &target.join(name))?;
+        }
+        sync_directory(target).map_err(describe_error)?;
+    } else if metadata.is_file()
+        && !is_temporary_file(source)
+        && let Some(mut file) = ignore_missing(File::open(source)).map_err(describe_error)?
+    {
+        let mut copy = open_private_file(target).map_err(describe_error)?;
+        io::copy(&mut file, &mut copy).and_then(|_| copy.sync_all()).map_err(describe_error)?;
+    }
+    Ok(())
+}
+
+fn ignore_missing<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    result.map(Some).or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(None) } else { Err(error) })
+}
+
+fn measure_path(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| measure_path(&entry.path())).sum(),
+        Err(_) => fs::metadata(path).map_or(0, |metadata| metadata.len()),
+    }
+}
