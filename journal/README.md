@@ -162,3 +162,9 @@ Ids such as K1 are those of the review of 0.4.0.
 | [Sessions, links and relays](bugs/sessions.md) | 65 |
 | [Disks and recovery](bugs/storage.md) | 78 |
 | [Write-offs](bugs/write-offs.md) | 35 |
+
+### Bugs found since 0.6.0
+
+Each has a file of its own.
+
+

@@ -33,6 +33,12 @@ Ids such as K1 are those of the review of 0.4.0.
 | area | bugs |
 |---|--:|
 {bugs}
+
+### Bugs found since 0.6.0
+
+Each has a file of its own.
+
+{single_bugs}
 """
 
 
@@ -47,10 +53,16 @@ def format_area_row(path: Path) -> str:
     return f"| [{title[2:]}](bugs/{path.name}) | {sum(line.startswith('## ') for line in lines)} |"
 
 
+def format_bug_item(path: Path) -> str:
+    title = path.read_text(encoding="utf-8").partition("\n")[0]
+    return f"- [{title[2:]}]({path.relative_to(JOURNAL_DIRECTORY).as_posix()})"
+
+
 def format_index() -> str:
     return TEMPLATE.format(
         decisions="\n".join(map(format_decision_row, sorted(JOURNAL_DIRECTORY.glob("decisions/*.md")))),
         bugs="\n".join(map(format_area_row, sorted(JOURNAL_DIRECTORY.glob("bugs/*.md")))),
+        single_bugs="\n".join(map(format_bug_item, sorted(JOURNAL_DIRECTORY.glob("bugs/0.7/*.md")))),
     )
 
 
