@@ -26,8 +26,12 @@ const MAX_SCANNED_COUNT: u32 = 1 << 14;
 /// The key under which the write-backs of all devices are listed.
 const WRITE_BACK_KEY: &[u8] = &[0];
 
-/// Begins the key under which each own writer has its [`ReplicaConfig::lineage`](super::ReplicaConfig::lineage).
-const LINEAGE_PREFIX: u8 = 1;
+/// Begins the key under which each own writer has its [`ReplicaConfig::lineage`](super::ReplicaConfig::lineage). No entry
+/// determines that, so it is in [`Table::Requests`], which has a second copy. No `request_id` has this byte.
+const LINEAGE_PREFIX: u8 = 0xfe;
+
+/// The same in [`Table::RequestEntries`], for the writers of release 0.6.
+const RELEASED_LINEAGE_PREFIX: u8 = 1;
 
 /// Indexes the new, stored `entries`, and issues the notices that follow from them.
 pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> Result<(), StoreError> {
@@ -80,12 +84,14 @@ pub fn index_released_entries(staging: &mut Staging<impl Store>) -> Result<bool,
 /// Records that this store has committed under `writer`.
 pub fn record_lineage(staging: &mut Staging<impl Store>, writer: WriterId) -> Result<(), StoreError> {
     let lineage = staging.author.lineage().to_be_bytes();
-    staging.store.put_value(Table::RequestEntries, &create_lineage_key(writer), Some(&lineage))
+    staging.store.put_value(Table::Requests, &create_lineage_key(LINEAGE_PREFIX, writer), Some(&lineage))
 }
 
 /// Whether this store has committed under `writer`, and has not been replaced by a copy since.
 fn is_from_lineage(staging: &Staging<impl Store>, writer: WriterId) -> Result<bool, StoreError> {
-    let lineage = staging.store.get_value(Table::RequestEntries, &create_lineage_key(writer))?;
+    let read_lineage = |table, prefix| staging.store.get_value(table, &create_lineage_key(prefix, writer));
+    let lineage = read_lineage(Table::Requests, LINEAGE_PREFIX)?
+        .or(read_lineage(Table::RequestEntries, RELEASED_LINEAGE_PREFIX)?);
     Ok(lineage.is_some_and(|lineage| lineage == staging.author.lineage().to_be_bytes()))
 }
 
@@ -236,7 +242,7 @@ fn create_request_key(device: DeviceId, hash: RequestHash) -> Vec<u8> {
     [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat()
 }
 
-/// It is shorter than the key of a request.
-fn create_lineage_key(writer: WriterId) -> Vec<u8> {
-    [&[LINEAGE_PREFIX][..], &writer.0.to_be_bytes()].concat()
+/// It is shorter than the result of [`create_request_key`].
+fn create_lineage_key(prefix: u8, writer: WriterId) -> Vec<u8> {
+    [&[prefix][..], &writer.0.to_be_bytes()].concat()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{Dot, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
+use ridgesync_core::{DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
 
 use crate::DiskStore;
 use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror};
@@ -125,10 +125,9 @@ fn encode_missing_records(
     store.scan_dots(&unarchived.difference(&mirrored), &mut |EntryRef { dot, stamp, body }| {
         MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
     })?;
-    // An archived entry returns with the hash of its request id. The sequence number 0 marks a board.
-    let is_archived = |dot: Dot| dot.is_valid() && view.archived_cut().contains(dot);
+    // An archived entry need not return whole, so its row is as necessary as any other.
     store.scan_table(Table::Requests, &mut |key, value| {
-        if contents.requests.get(key) != Some(&value) && !postcard::from_bytes(value).is_ok_and(is_archived) {
+        if contents.requests.get(key) != Some(&value) {
             MirrorRecord::Request { key, value }.encode(&mut records);
         }
     })?;
