@@ -352,7 +352,7 @@ impl<'a> Transaction<'a> {
         let overwritten = item.source.map_or(Stamp::ZERO, |(source, slot)| {
             let data = slot.parse();
             let is_staying = item.board == Some(source);
-            let has_moved = data.locations.iter().any(|key| key.stamp != data.content.created);
+            let has_moved = data.has_moved(source);
             // The transaction may follow an edit or a move that is still on one of the task's other boards.
             let bound = if has_moved && item.draft.kind() == ItemKind::Task {
                 (self.get_bound)(data.key())
@@ -397,5 +397,15 @@ impl<'a> Transaction<'a> {
             .filter(|birth| birth.with_generation(0) == first && !birth.is_from_earlier_release());
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
+    }
+}
+
+impl SlotData<'_> {
+    /// Whether this slot on `board` shows that its task has a slot on another board. A move in the transaction of the create
+    /// has the stamp of that create.
+    fn has_moved(&self, board: BoardId) -> bool {
+        self.birth.board().is_some_and(|first| first != board)
+            || self.locations.iter().any(|key| key.stamp != self.content.created || key.board != Some(board))
+            || !self.lost_moves.is_empty()
     }
 }
