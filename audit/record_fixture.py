@@ -17,13 +17,21 @@ from pathlib import Path
 from typing import Any
 
 from cases.notices import lose_transaction
-from cases.support import build_create, build_set, generate_text
+from cases.support import back_up_node, build_create, build_set, generate_text
 from faults import DAY_S
 from fleet import Fleet, Node, require
 
 STATUS_KEYS = ["held_back_count", "needs_snapshots", "unforwarded_count", "unarchived_count", "repair_count"]
 # After each of these meetings, the dialer shows data that the listener stores and does not show.
-MEETINGS = [("held-back", "relay"), ("joiner", "leaver"), ("joiner", "gateway"), ("staged", "archive")]
+MEETINGS = [
+    ("held-back", "relay"),
+    ("joiner", "leaver"),
+    ("joiner", "gateway"),
+    ("staged", "archive"),
+    ("retry-holder", "retry-relay"),
+]
+# No test can bind this privileged port, so a saved peer with it is never reached.
+UNREACHABLE_ADDRESS = "127.0.0.1:1"
 # It cuts the state transfer near its middle.
 TRANSFER_BYTE_LIMIT = 60_000
 
@@ -103,7 +111,7 @@ def accept_conflicts(dispatcher: Node, boards: list[str]) -> None:
 
 
 def write_board_updates(fleet: Fleet, archive: Node) -> None:
-    """A closed board with a concurrent edit, a reopened one, and an expired delete on that."""
+    """A kept closed board with a concurrent edit, a reopened one, and an expired delete on that."""
     closer = fleet.add_node("closer")
     closer.set_clock(-8 * DAY_S)
     closed, reopened = closer.create_board(), closer.create_board()
@@ -117,6 +125,9 @@ def write_board_updates(fleet: Fleet, archive: Node) -> None:
     for board, is_closed in ((closed, True), (reopened, True), (reopened, False)):
         closer.call("PATCH", f"/v1/boards/{board}", {"closed": is_closed})
     closer.sync(archive)
+    keeper = fleet.add_node("keeper")
+    keeper.call("PATCH", "/v1/replica-set", {"join": [closed], "keep_closed": True})
+    keeper.sync(archive)
 
 
 def write_coalesced_step(author: Node, archive: Node, receiver: Node, boards: list[str]) -> None:
@@ -134,6 +145,44 @@ def write_coalesced_step(author: Node, archive: Node, receiver: Node, boards: li
     require(any(event["replaced_boards"] for event in events), "the catch-up was not coalesced")
 
 
+def write_void_retries(fleet: Fleet, archive: Node) -> None:
+    """One retry is void everywhere. `retry-holder` needs its base snapshot to exclude another."""
+    board = archive.create_board()
+    archive.commit(build_create(board, "pump", status="new") | {"counters": {"count": 100}})
+    restored = add_tablet(fleet, "restored", archive, [board])
+
+    def repeat_request(request_id: str, amount: int, receiver: Node) -> None:
+        operations = build_set(board, "pump", status=request_id), build_add(board, "pump", -amount)
+        backup = back_up_node(restored)
+        restored.commit(*operations, request_id=request_id)
+        restored.commit(build_set(board, "pump", status=f"after {request_id}"))
+        receiver.sync(restored)
+        restored.replace_directory(backup)
+        shutil.rmtree(backup)
+        # Concurrent writes are ordered by whole seconds.
+        time.sleep(1.1)
+        restored.commit(*operations, request_id=request_id)
+
+    repeat_request("first", 1, archive)
+    for _ in range(2):
+        restored.sync(archive)
+    require(archive.read_items(board)["pump"]["counters"]["count"] == 99, "the retry is not void")
+    holder, relay = fleet.add_node("retry-holder"), fleet.add_node("retry-relay")
+    holder.join_boards(board)
+    for node in (holder, relay):
+        node.sync(archive, relay=False)
+    restored.compact()
+    repeat_request("second", 10, relay)
+    holder.sync(restored, relay=False)
+    restart_node(holder, signal.SIGTERM)
+    for _ in range(2):
+        relay.sync(restored)
+
+
+def send_alert(node: Node, board: str, text: str) -> str:
+    return str(node.call("POST", "/v1/alerts", {"boards": [board], "text": text, "request_id": text})["id"])
+
+
 def write_history(fleet: Fleet) -> None:
     _, archive, rebased, stale = lose_transaction(fleet)
     stale.sync(rebased)
@@ -146,6 +195,9 @@ def write_history(fleet: Fleet) -> None:
     write_board_updates(fleet, archive)
     dispatcher.sync(archive)
     write_duplicate_id(dispatcher, archive, boards)
+    write_void_retries(fleet, archive)
+    archived_alerts = [send_alert(dispatcher, north, text) for text in ("Wind shift", "Road closed")]
+    dispatcher.sync(archive)
     crew, relay = add_tablet(fleet, "crew", archive, boards), add_tablet(fleet, "relay", archive, [])
     coalesced, staged = (
         add_tablet(fleet, name, archive, [north, south, supplies]) for name in ("coalesced", "staged")
@@ -154,6 +206,10 @@ def write_history(fleet: Fleet) -> None:
     scoped = add_tablet(fleet, "scoped", archive, [south, camp], "--relay-budget", "0")
     bystander, leaver = (add_tablet(fleet, name, archive, [north]) for name in ("bystander", "leaver"))
 
+    crew.call("POST", f"/v1/alerts/{archived_alerts[0]}/ack")
+    crew.call(
+        "PATCH", "/v1/peers", {"add": [{"address": UNREACHABLE_ADDRESS, "metered": True}], "save": True}
+    )
     write_conflicts(dispatcher, crew, boards, 5)
     for node in (dispatcher, crew, dispatcher):
         node.sync(archive)
@@ -190,6 +246,9 @@ def write_history(fleet: Fleet) -> None:
     write_conflicts(dispatcher, crew, boards, 15)
     dispatcher.commit(build_add(supplies, "hose", -1), request_id="unforwarded")
     dispatcher.call("PATCH", f"/v1/boards/{east}", {"name": "East flank"})
+    send_alert(dispatcher, north, "Evacuate")
+    send_alert(crew, south, "Spot fire")
+    crew.call("POST", f"/v1/alerts/{archived_alerts[1]}/ack")
     archive.commit(build_set(north, "task-21", status="Edited at the archive"))
 
 
@@ -199,6 +258,8 @@ def observe_node(node: Node) -> dict[str, Any]:
         "boards": node.call("GET", "/v1/boards")["boards"],
         "items": node.call("POST", "/v1/read", {})["boards"],
         "conflicts": node.call("GET", "/v1/conflicts")["conflicts"],
+        "alerts": node.call("GET", "/v1/alerts")["alerts"],
+        "saved_peers": node.call("GET", "/v1/peers").get("saved", []),
         "status": {key: status[key] for key in STATUS_KEYS},
     }
 
@@ -226,7 +287,7 @@ def record_answers(nodes: dict[str, Node], pairs: list[tuple[str, str]]) -> dict
         "request_ids": request_ids,
         "meetings": meetings,
         "converged": converged["items"],
-        "converged_listings": {key: converged[key] for key in ("boards", "conflicts")},
+        "converged_listings": {key: converged[key] for key in ("boards", "conflicts", "alerts")},
     }
 
 

@@ -22,6 +22,11 @@ def use_release_0_5():
     support.fleet.BINARY = os.environ["REGRESSION_0_5_BINARY"]
 
 
+def use_release_0_6():
+    """Makes later commands and starts use REGRESSION_0_6_BINARY, which is release 0.6.0."""
+    support.fleet.BINARY = os.environ["REGRESSION_0_6_BINARY"]
+
+
 def use_binary_under_test():
     """Makes later commands and starts use the binary under test."""
     support.fleet.BINARY = BINARY

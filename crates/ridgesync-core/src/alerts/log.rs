@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::batch::ThreadPart;
 use super::eviction::LIFETIME_S;
 use super::{AlertBatch, AlertId, Content, MAX_BURST_COUNT, RecordKey, SEND_INTERVAL_S};
+use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, DeviceId, Scope};
 
 /// A position from before this many runs counts as unknown.
@@ -57,7 +58,9 @@ pub(crate) struct AlertLog {
     /// The threads that must not return, each with the time of its removal.
     tombstones: OrdMap<AlertId, u64>,
     /// The number of removals of a thread that may return, and for each of their boards the number of the latest.
+    #[serde(deserialize_with = "read_added_field")]
     eviction_count: u32,
+    #[serde(deserialize_with = "read_added_field")]
     evicted_boards: OrdMap<BoardId, u32>,
     /// The last position of each run that has written, oldest first.
     runs: Vector<LogPosition>,

@@ -30,11 +30,45 @@ pub struct Redirection {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "StoredCause", into = "StoredCause")]
 pub(super) enum RedirectionCause {
     /// Devices can have translated the operations with and without a written-off entry. This applies in every cut with their entry.
     Translation(Evidence),
     /// They are on items that one copy has created. This applies while that copy is void and the other counts.
     VoidCopy { void_dot: Dot, counted_dot: Dot },
+}
+
+/// The bytes of a [`RedirectionCause`]. The mirror does not record the format of a notice.
+#[derive(Serialize, Deserialize)]
+enum StoredCause {
+    /// Written by release 0.6.0.
+    LateArrivals {
+        count: u32,
+    },
+    VoidCopy {
+        void_dot: Dot,
+        counted_dot: Dot,
+    },
+    Translation(Evidence),
+}
+
+impl From<StoredCause> for RedirectionCause {
+    fn from(stored: StoredCause) -> Self {
+        match stored {
+            StoredCause::LateArrivals { count } => Self::Translation(Evidence::from_reattribution(count)),
+            StoredCause::VoidCopy { void_dot, counted_dot } => Self::VoidCopy { void_dot, counted_dot },
+            StoredCause::Translation(evidence) => Self::Translation(evidence),
+        }
+    }
+}
+
+impl From<RedirectionCause> for StoredCause {
+    fn from(cause: RedirectionCause) -> Self {
+        match cause {
+            RedirectionCause::Translation(evidence) => Self::Translation(evidence),
+            RedirectionCause::VoidCopy { void_dot, counted_dot } => Self::VoidCopy { void_dot, counted_dot },
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -1,12 +1,13 @@
-//! Reads the state, the boards, the journal and the board mirror of store formats 2 to 5.
+//! Reads the state, the boards, the journal and the board mirror of store formats 2 to 6.
 //!
-//! `store3` and `store5` have frozen copies of their types, and `convert3` and `convert5` give the present value for each.
+//! `format6` uses the present types. `store3` and `store5` have frozen copies of their types, and `convert3` and `convert5` give the present value for each.
 //! The converted journal is replayed by the present code. The first flush then writes a save point. If a full disk prevents
 //! that, the journal continues in the present format until one fits.
 
 mod convert3;
 mod convert5;
 mod cut_ids;
+mod format6;
 mod labels;
 mod past_bounds;
 mod store3;
@@ -15,6 +16,7 @@ mod unverified_boards;
 
 pub(crate) use self::convert5::convert_board_mirror_record;
 use self::cut_ids::SnapshotCutIds;
+use self::format6::{Format6, Released};
 pub(crate) use self::labels::convert_labels;
 
 pub(crate) use self::past_bounds::{scan_unrepaired_entries, walk_future_entries};
@@ -44,20 +46,25 @@ pub(crate) fn load_state(
         state.begin_run(settings, store);
         Ok(state)
     };
+    let later_formats = &mut <(Released<Format5>, Released<Format6>)>::default();
     if let Some(mut state) = PresentFormat.read_state(store)?.map(begin_run).transpose()? {
-        return state.replay_journal(&mut PresentFormat, &mut Format5::default(), store).map(|()| state);
+        return state.replay_journal(&mut PresentFormat, later_formats, store).map(|()| state);
     }
-    let mut format = Format5::default();
+    let mut format = Released::<Format6>::default();
     if let Some(mut state) = format.read_state(store)?.map(begin_run).transpose()? {
-        return state.replay_journal(&mut format, &mut Format5::default(), store).map(|()| state);
+        return state.replay_journal(&mut format, later_formats, store).map(|()| state);
     }
-    let mut format = Format3::default();
+    let mut format = Released::<Format5>::default();
+    if let Some(mut state) = format.read_state(store)?.map(begin_run).transpose()? {
+        return state.replay_journal(&mut format, later_formats, store).map(|()| state);
+    }
+    let mut format = Released::<Format3>::default();
     let saved_state = format.read_state(store)?;
     let (has_save_point, role) = (saved_state.is_some(), convert_role(is_archive, false));
     let mut state = begin_run(
         saved_state.unwrap_or_else(|| StateImage { device, role, ..StateImage::default() }.into()),
     )?;
-    state.replay_first_journal(has_save_point, (&mut format, &mut Format5::default()), store)?;
+    state.replay_first_journal(has_save_point, &mut format, later_formats, store)?;
     Ok(state)
 }
 

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::items::{Birth, BoardState, Slot};
 use crate::store::StoreError;
+use crate::types::released_format::decode_released;
 use crate::types::serialization::{compute_hash, serialize};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice};
 
@@ -27,8 +28,12 @@ const MAX_RANGE_COUNT: usize = 1_024;
 /// The index in a [`Record::Dots`] whose dots enter both cuts, as nearly all of a first update do.
 const BOTH_CUTS: usize = 2;
 
-/// The first byte of each record. Those of format 5 begin with a variant index below 12, so one file can have both.
+/// The first byte of each record. Those of format 5 begin with a variant index below 12, so one file can have
+/// several formats.
 const RECORD_PREFIX: u8 = 0x80 | STORE_FORMAT_VERSION as u8;
+
+/// The same for format 6.
+const FORMAT_6_PREFIX: u8 = 0x80 | 6;
 
 /// `End` must stay first. The variant order is part of the disk format.
 #[derive(Serialize, Deserialize)]
@@ -84,7 +89,7 @@ impl Record<'_> {
 
 /// Whether `record` is the last of an update.
 pub(crate) fn is_update_end(record: &[u8]) -> bool {
-    matches!(record, [RECORD_PREFIX, 0, ..] | [0, ..])
+    matches!(record, [RECORD_PREFIX | FORMAT_6_PREFIX, 0, ..] | [0, ..])
 }
 
 /// The state after the last whole update of `records`. `None` if there is none, or a record is malformed. `convert` gives the
@@ -97,7 +102,8 @@ pub(crate) fn decode_updates<'a>(
     for record in &records[..=records.iter().rposition(|record| is_update_end(record))?] {
         let record = match record {
             [RECORD_PREFIX, bytes @ ..] => Some(postcard::from_bytes(bytes).ok()?),
-            bytes => convert(bytes, &mut decoder.image.released_labels).ok()?,
+            [FORMAT_6_PREFIX, bytes @ ..] => Some(decode_released(|| postcard::from_bytes(bytes)).ok()?),
+            bytes => decode_released(|| convert(bytes, &mut decoder.image.released_labels)).ok()?,
         };
         record.into_iter().try_for_each(|record| decoder.apply_record(record))?;
     }

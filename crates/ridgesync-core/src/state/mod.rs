@@ -71,7 +71,8 @@ pub(crate) use self::notices::{
 };
 pub use self::persistence::STORE_FORMAT_VERSION;
 pub(crate) use self::persistence::{
-    Persistence, PersistenceEvent, PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value,
+    Persistence, PersistenceEvent, PresentFormat, SavedBoard, StoredFormat, read_save_point,
+    read_versioned_state, take_value,
 };
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
 pub use self::relay::{DiskSpace, JoinRequest, RefillRequest};

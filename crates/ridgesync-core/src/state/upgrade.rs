@@ -11,8 +11,10 @@ use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
 pub(crate) enum UpgradeEvent {
     /// Starts the repair of what release 0.4.0 or an earlier one has damaged. It precedes `ToFormat6`.
     ToFormat5,
-    /// This release takes over the state that an earlier one wrote.
+    /// Starts the translation and the checks that release 0.5.0 or an earlier one lacks. It precedes `ToFormat7`.
     ToFormat6,
+    /// This release takes over the state that an earlier one wrote.
+    ToFormat7,
     #[serde(skip)]
     BoardLabeled(BoardId, ReleasedLabel),
     /// Whether the earlier release is about to leave these closed boards.
@@ -44,8 +46,9 @@ impl UpgradeEvent {
                 state.log.mark_all_unindexed();
                 state.mark_untranslated_copies();
                 RepairEvent::MoveCheckScheduled(Some(MoveCheckScope::AllTasks)).apply(state);
-                state.persistence.record_upgrade(STORE_FORMAT_VERSION);
+                state.persistence.record_upgrade(6);
             }
+            Self::ToFormat7 => state.persistence.record_upgrade(STORE_FORMAT_VERSION),
             Self::RepairedCutLearned(cut) => state.remote.insert_repaired_cut(cut),
             Self::BoardLabeled(board, label) => state.directory.apply_released_label(board, label),
             Self::LeavingChanged(boards, is_leaving) => {

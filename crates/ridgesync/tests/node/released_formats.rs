@@ -13,12 +13,14 @@ use serde::Deserialize;
 
 use crate::support::*;
 
-const FIXTURES: [(&str, &[u8]); 5] = [
+const FIXTURES: [(&str, &[u8]); 7] = [
     ("format 2", include_bytes!("fixtures/store-format-2.tar.zst")),
     ("format 3", include_bytes!("fixtures/store-format-3.tar.zst")),
     ("format 4", include_bytes!("fixtures/store-format-4.tar.zst")),
     ("format 5", include_bytes!("fixtures/store-format-5.tar.zst")),
     ("format 5 with faults", include_bytes!("fixtures/store-format-5-faults.tar.zst")),
+    ("format 6", include_bytes!("fixtures/store-format-6.tar.zst")),
+    ("format 6 with faults", include_bytes!("fixtures/store-format-6-faults.tar.zst")),
 ];
 const YEAR_S: i64 = 365 * 86_400;
 
@@ -43,6 +45,9 @@ struct Expected {
 struct ExpectedListings {
     boards: Vec<BoardInfo>,
     conflicts: Conflicts,
+    /// Recorded from format 6 on.
+    #[serde(default)]
+    alerts: Vec<serde_json::Value>,
 }
 
 #[derive(Deserialize)]
@@ -50,6 +55,11 @@ struct ExpectedDevice {
     boards: Vec<BoardInfo>,
     items: Items,
     conflicts: Conflicts,
+    /// These two are recorded from format 6 on.
+    #[serde(default)]
+    alerts: Vec<serde_json::Value>,
+    #[serde(default)]
+    saved_peers: Vec<serde_json::Value>,
     status: BTreeMap<String, serde_json::Value>,
 }
 
@@ -69,6 +79,7 @@ struct ReleasedFleet {
     elapsed_s: i64,
     /// Whether its entries lack request hashes, so that the upgrade of the dispatcher commits one that announces them.
     announces_requests: bool,
+    has_format_6: bool,
 }
 
 impl ReleasedFleet {
@@ -89,6 +100,7 @@ impl ReleasedFleet {
                 nodes: BTreeMap::new(),
                 elapsed_s: 0,
                 announces_requests: matches!(label, "format 2" | "format 3" | "format 5 with faults"),
+                has_format_6: label.starts_with("format 6"),
             }
         })
     }
@@ -142,6 +154,7 @@ impl ReleasedFleet {
             }
             if node.info().is_archive {
                 assert_conflicts(node, &listings.conflicts).await;
+                assert_alerts(node, &listings.alerts).await;
             }
         }
     }
@@ -182,6 +195,17 @@ async fn assert_conflicts(node: &Node, expected: &Conflicts) {
     }
 }
 
+async fn assert_alerts(node: &Node, expected: &[serde_json::Value]) {
+    let (name, alerts) = (&node.info().name, node.list_alerts());
+    assert_eq!(alerts.len(), expected.len(), "{name} lists {alerts:?}, expected {expected:?}");
+    for (alert, expected) in alerts.iter().zip(expected) {
+        let alert = serde_json::to_value(alert).unwrap();
+        for (key, value) in expected.as_object().unwrap() {
+            assert_eq!(&alert[key], value, "{key} of an alert on {name}");
+        }
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_device_shows_what_the_released_binary_showed() {
     for mut released in ReleasedFleet::unpack_all() {
@@ -197,7 +221,7 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 assert_eq!(node.view().list_boards(), expected_boards, "{name}");
                 // This device excludes its retry at start. Release 0.5.0 showed the retry's status until an archive wrote back.
                 let mut expected_items = expected.items.clone();
-                if name == "compensating" {
+                if name == "compensating" && !released.has_format_6 {
                     for (board, content) in &mut expected_items {
                         if let Some(item) = content.items.get_mut("compensating") {
                             item.clone_from(&released.expected.converged[board].items["compensating"]);
@@ -206,6 +230,9 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 }
                 assert_eq!(read_items(node).await, expected_items, "{name}");
                 assert_conflicts(node, &expected.conflicts).await;
+                assert_alerts(node, &expected.alerts).await;
+                let saved_peers = call_api(node, |client| client.get_peer_list().unwrap().saved).await;
+                assert_eq!(serde_json::json!(saved_peers), serde_json::json!(expected.saved_peers), "{name}");
                 let status = serde_json::to_value(node.get_status().await.unwrap()).unwrap();
                 let has_separated_task = (node.view().boards().values().flat_map(|board| board.slots()))
                     .any(|slot| slot.format_suffix() != slot.key().birth.format_suffix());
@@ -327,5 +354,30 @@ async fn a_released_mirror_restores_the_unarchived_transactions() {
         released.start_all().await;
         released.sync_all().await;
         released.assert_converged(&released.expected.converged).await;
+        if let Some(listings) = &released.expected.converged_listings {
+            assert_alerts(&released.nodes["archive"], &listings.alerts).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn released_mirrors_alone_restore_what_each_tablet_showed() {
+    for released in ReleasedFleet::unpack_all() {
+        for (name, expected) in &released.expected.devices {
+            let directory = released.fleet.get_path(name);
+            if !released.has_format_6 || !directory.join("board-mirror").exists() {
+                continue;
+            }
+            fs::remove_dir_all(directory.join("store")).unwrap();
+            for _ in 0..2 {
+                let node = released.start_node(name).await;
+                assert_eq!(read_items(&node).await, expected.items, "{name}");
+                assert_conflicts(&node, &expected.conflicts).await;
+                let expected_ids = Vec::from_iter(expected.alerts.iter().map(|alert| alert["id"].clone()));
+                let ids = Vec::from_iter(node.list_alerts().iter().map(|alert| serde_json::json!(alert.id)));
+                assert_eq!(ids, expected_ids, "{name}");
+                node.shutdown().await.unwrap();
+            }
+        }
     }
 }

@@ -44,6 +44,13 @@ pub(crate) struct Evidence {
     basis: Basis,
 }
 
+impl Evidence {
+    /// That of a second attribution with `arrival_count` late arrivals in the causal past.
+    pub(crate) fn from_reattribution(arrival_count: u32) -> Self {
+        Self { arrival_count, basis: Basis::Reattributed }
+    }
+}
+
 /// What the causal past has of the task on the operation's board. The less the surviving entries explain a translation, the more
 /// likely its device had the written-off ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -236,8 +243,7 @@ impl<'a> Search<'a, '_, '_> {
     }
 
     fn build_reattribution(&self, birth: Birth) -> Verdict {
-        let arrival_count = self.list_late_arrivals().len() as u32;
-        Verdict { evidence: Evidence { arrival_count, basis: Basis::Reattributed }, birth }
+        Verdict { evidence: Evidence::from_reattribution(self.list_late_arrivals().len() as u32), birth }
     }
 
     /// The item of the last reattributed operation in the causal past whose board and birth satisfy `predicate`.

@@ -129,8 +129,14 @@ impl<S: Store> Staging<S> {
         if self.state.persistence().predates_format_5() {
             self.record(UpgradeEvent::ToFormat5)?;
         }
-        if self.state.persistence().needs_upgrade() {
+        let needs_labels = self.state.persistence().predates_format_6();
+        if needs_labels {
             self.record(UpgradeEvent::ToFormat6)?;
+        }
+        if self.state.persistence().needs_upgrade() {
+            self.record(UpgradeEvent::ToFormat7)?;
+        }
+        if needs_labels {
             upgrade_labels(self)?;
         }
         Ok(())

@@ -62,7 +62,7 @@ impl BirthAssignment {
         let searched = self.searched_cut.replace(state.visible().clone());
         let replayed_cut = staging.invalidations.take_replayed_cut();
         let mut boards = Vec::from_iter(boards.iter());
-        if state.persistence().needs_upgrade() {
+        if state.persistence().predates_format_6() {
             boards.extend(state.find_untranslated_boards().iter());
         } else if !supplies.is_empty() && self.translator.is_none() {
             let searched = searched.as_ref().unwrap_or(staging.flushed().visible());

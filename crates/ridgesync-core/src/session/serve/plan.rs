@@ -215,7 +215,7 @@ impl<'a> Plan<'a> {
             .is_some_and(|active| active.write_off_digest == state.compute_exclusion_digest(&self.base))
             && !self.scope.is_empty()
             && state.has_exact_boards(&self.scope)
-            && !state.persistence().needs_upgrade()
+            && !state.persistence().predates_format_6()
             && self.target.is_subset(state.visible())
             && (state.role().is_archive() || self.scope.is_subset(state.active()))
             && state.visible().difference(&self.base).is_subset(&self.covered)

@@ -21,7 +21,7 @@ use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
 /// The version of the envelope and of the plain encoding. Hosts compare it before they start a session.
-pub const PROTOCOL_VERSION: u32 = 6;
+pub const PROTOCOL_VERSION: u32 = 7;
 
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);

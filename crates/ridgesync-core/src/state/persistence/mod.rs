@@ -8,19 +8,21 @@ mod writer_table;
 use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, read_save_point, take_value};
+pub(crate) use self::stored::{
+    PresentFormat, SavedBoard, StoredFormat, read_save_point, read_versioned_state, take_value,
+};
 use super::{State, StateImage};
 use crate::dot_set::{TableExtension, WriterTable};
 use crate::store::StoreError;
 use crate::{BoardId, BoardSet};
 
 /// The version of the schema and of every stored encoding.
-pub const STORE_FORMAT_VERSION: u32 = 6;
+pub const STORE_FORMAT_VERSION: u32 = 7;
 
 /// Invariant: the last save point and the journal give the flushed state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Persistence {
-    /// [`STORE_FORMAT_VERSION`], from the first flush of this release on. Until then it is 5, or 0 for any lower format.
+    /// [`STORE_FORMAT_VERSION`], from the first flush of this release on. Until then it is 5 or 6, or 0 for any lower format.
     saved_format: u32,
     #[serde(skip)]
     table: SharedTable,
@@ -88,9 +90,14 @@ impl Persistence {
         &self.unsaved.left_boards
     }
 
-    /// Whether an earlier release wrote this state, which [`UpgradeEvent::ToFormat6`](super::UpgradeEvent) ends.
+    /// Whether an earlier release wrote this state, which [`UpgradeEvent::ToFormat7`](super::UpgradeEvent) ends.
     pub fn needs_upgrade(&self) -> bool {
         self.saved_format < STORE_FORMAT_VERSION
+    }
+
+    /// Whether release 0.5.0 or an earlier one wrote this state, so that its tasks can lack births and its boards labels.
+    pub fn predates_format_6(&self) -> bool {
+        self.saved_format < 6
     }
 
     /// Whether release 0.4.0 or an earlier one wrote this state, and its boards are not yet marked as unverified.

@@ -13,23 +13,27 @@ use crate::{BoardId, BoardSet};
 /// Ends the key of each journal record of the present format.
 pub(super) const PRESENT_FORMAT_SUFFIX: &[u8] = &[STORE_FORMAT_VERSION as u8];
 
-/// Ends the key of a record of format 5 that follows a save point of format 2 or 3. Any other released record has no suffix,
-/// and the format of the save point.
+/// Ends the key of each record of format 6.
+const FORMAT_6_SUFFIX: &[u8] = &[6];
+
+/// Ends the key of a record of format 5 that follows a save point of format 2 or 3. Any other record of formats 2 to 5 has no
+/// suffix, and the format of the save point.
 const FORMAT_5_SUFFIX: &[u8] = &[5];
 
 type SavedBoards = BTreeMap<BoardId, SavedBoard>;
 
 impl State {
-    /// Adds the boards and the journal to this state of the last save point, which has `format`.
+    /// Adds the boards and the journal to this state of the last save point, which has `format`. A full disk can have made
+    /// later releases continue that journal, in `format_5`, `format_6` and the present format.
     pub fn replay_journal(
         &mut self,
         format: &mut impl StoredFormat,
-        format_5: &mut impl StoredFormat,
+        (format_5, format_6): &mut (impl StoredFormat, impl StoredFormat),
         store: &impl Store,
     ) -> Result<(), StoreError> {
         let saved_boards = load_boards(format, store)?;
         self.restore_boards(&self.active().clone(), &saved_boards)?;
-        self.read_base_snapshots(store)?;
+        format.read_base_snapshots(self, store)?;
         let mut records = Vec::new();
         store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
         for (key, record) in records {
@@ -47,6 +51,7 @@ impl State {
                 PRESENT_FORMAT_SUFFIX => {
                     self.replay_record(&mut PresentFormat, &record, &saved_boards, store)
                 }
+                FORMAT_6_SUFFIX => self.replay_record(format_6, &record, &saved_boards, store),
                 FORMAT_5_SUFFIX => self.replay_record(format_5, &record, &saved_boards, store),
                 _ => self.replay_record(format, &record, &saved_boards, store),
             };
@@ -64,11 +69,12 @@ impl State {
     pub fn replay_first_journal(
         &mut self,
         has_save_point: bool,
-        (format, format_5): (&mut impl StoredFormat, &mut impl StoredFormat),
+        format: &mut impl StoredFormat,
+        later_formats: &mut (impl StoredFormat, impl StoredFormat),
         store: &impl Store,
     ) -> Result<(), StoreError> {
         self.persistence.needs_first_save_point = true;
-        self.replay_journal(format, format_5, store)?;
+        self.replay_journal(format, later_formats, store)?;
         if !has_save_point && self.persistence.unsaved.journal_length == 0 {
             self.persistence.saved_format = STORE_FORMAT_VERSION;
         }

@@ -33,6 +33,15 @@ pub(crate) trait StoredFormat {
 
     fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError>;
 
+    /// Adds the base snapshots of the last save point to `state`, whose boards are loaded. Formats before 6 have none.
+    fn read_base_snapshots(
+        &mut self,
+        _state: &mut State,
+        _store: &dyn StoreReader,
+    ) -> Result<(), StoreError> {
+        Ok(())
+    }
+
     /// Splits the counters off the start of `record`.
     fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError>;
 
@@ -45,10 +54,11 @@ pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
-        if store.get_value(Table::State, FORMAT_KEY)?.is_none() {
-            return Ok(None);
-        }
-        read_save_point(store, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
+        read_versioned_state(store, super::STORE_FORMAT_VERSION)
+    }
+
+    fn read_base_snapshots(&mut self, state: &mut State, store: &dyn StoreReader) -> Result<(), StoreError> {
+        state.read_base_snapshots(store)
     }
 
     fn decode_board(&mut self, mut bytes: &[u8]) -> Result<SavedBoard, StoreError> {
@@ -85,6 +95,17 @@ impl State {
         let value = (saved_extension_count, writers.get_hash(), &*self);
         store.put_value(Table::State, STATE_KEY, Some(&writers.use_for_serde(|| serialize(&value))))
     }
+}
+
+/// The state at the last save point, if that has `format_version`, which is at least 6.
+pub(crate) fn read_versioned_state(
+    store: &dyn StoreReader,
+    format_version: u32,
+) -> Result<Option<State>, StoreError> {
+    if store.get_value(Table::State, FORMAT_KEY)? != Some(serialize(&format_version)) {
+        return Ok(None);
+    }
+    read_save_point(store, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
 }
 
 /// The state that `decode` makes of the value of [`STATE_KEY`], given the writer table to which that value refers.

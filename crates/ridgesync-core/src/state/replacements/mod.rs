@@ -10,6 +10,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// Why a board or a snapshot may differ from the slices of its cut. Each variant has the restrictions of the earlier ones.
@@ -55,6 +56,7 @@ pub(crate) struct Replacements {
 
     void_copies: void_copies::VoidCopies,
     /// See [`State::get_awaited_translations`].
+    #[serde(deserialize_with = "read_added_field")]
     awaited_translations: DotSet,
 }
 

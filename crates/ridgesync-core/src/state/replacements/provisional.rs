@@ -59,7 +59,7 @@ impl State {
         pieces: &[Piece],
     ) -> Option<Defect> {
         let is_unverified = self.persistence.predates_format_5() && !self.role.is_archive();
-        let is_provisional = self.persistence.needs_upgrade() && may_need_translation(board, pieces);
+        let is_provisional = self.persistence.predates_format_6() && may_need_translation(board, pieces);
         (self.replacements.get_defect(board, source))
             .max(is_unverified.then_some(Defect::Unverified))
             .max(is_provisional.then_some(Defect::ProvisionalIds))
