@@ -6,12 +6,13 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use super::encoding::Element;
+use super::encoding::{Element, write_stamp};
 use super::expiry::EXPIRED_BOARD;
 use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
-use super::{AbsentField, Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
+use super::{Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
 use crate::types::serialization::compute_hash;
+use crate::varint::write_prefixed;
 use crate::{BoardId, Stamp};
 
 /// An item as a board shows it. The JSON form has `fields` and `counters`.
@@ -207,7 +208,7 @@ impl SlotData<'_> {
         }
     }
 
-    /// Appends the fields and counts without their stamps, for hashing.
+    /// Appends the fields and counts without their stamps, for hashing. A missing field has only its stamp to stand for its value.
     pub(super) fn write_values(&self, output: &mut Vec<u8>) {
         for field in self.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
             output.push(0);
@@ -217,17 +218,27 @@ impl SlotData<'_> {
             output.push(1);
             Amount { name: counter.name, value: counter.value() }.write(Stamp::ZERO, output);
         }
+        for (name, stamp) in self.list_missing_fields() {
+            output.push(2);
+            write_prefixed(output, name);
+            write_stamp(output, stamp, Stamp::ZERO);
+        }
+    }
+
+    /// The name of each field whose latest value is on another board, and the stamp of that value. A name can occur twice.
+    fn list_missing_fields(&self) -> impl Iterator<Item = (&[u8], Stamp)> {
+        self.content.absent.iter().filter_map(|field| match Target::parse(field.name) {
+            Some(Target::Field(name)) => Some((name, field.stamp)),
+            _ => (!is_version_marker(field.name)).then_some((field.name, field.stamp)),
+        })
     }
 
     /// The known values of a pending slot, and what it waits for. Call it on the result of [`Slot::parse_shown`].
     pub fn to_pending_task(&self) -> PendingTask {
         let absent = &self.content.absent;
         let boards: BTreeSet<BoardId> = absent.iter().map(|field| field.address.board).collect();
-        let get_field_name = |field: &AbsentField<'_>| match Target::parse(field.name) {
-            Some(Target::Field(name)) => Some(to_str(name).to_owned()),
-            _ => (!is_version_marker(field.name)).then(|| to_str(field.name).to_owned()),
-        };
-        let missing_fields: BTreeSet<String> = absent.iter().filter_map(get_field_name).collect();
+        let missing_fields =
+            BTreeSet::from_iter(self.list_missing_fields().map(|(name, _)| to_str(name).to_owned()));
         let Item { mut fields, counters, .. } = self.to_item();
         fields.retain(|name, _| !missing_fields.contains(name));
         PendingTask {

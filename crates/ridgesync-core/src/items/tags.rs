@@ -11,7 +11,7 @@ use crate::types::serialization::compute_hash;
 pub struct ItemTags {
     /// Differs between items with one id, and is unchanged by edits.
     pub identity: String,
-    /// Also changes with each field value and count.
+    /// Also changes with each field value and count, including the values that a pending task lacks.
     pub version: String,
 }
 

@@ -18,6 +18,7 @@ use crate::BoardId;
 /// Location keys lead from a due slot to the other copies of its task, but not back, and only through stored boards. So
 /// the index has every due or pending slot, and every slot with values of a deleted task, to which a repair of an earlier
 /// release may have removed the key. On a device that lacks some boards it also has each slot of a task that may have moved.
+/// A slot that has only its create is not listed, since the birth names its board.
 #[derive(Clone, Debug, Default)]
 pub struct TaskIndex {
     stores_every_board: bool,
@@ -183,7 +184,8 @@ impl TaskIndex {
         inconsistencies: &mut Inconsistencies,
     ) {
         let (hash, board, slot) = changes[0];
-        let (key, indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
+        let (key, mut indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
+        indexed_boards.extend(self.find_unmoved_copy(key));
         let is_open = slot.is_due() || (self.stores_every_board && slot.is_pending());
         let is_alone =
             indexed_boards.is_empty() || (!is_open && indexed_boards[..] == [board] && changes.len() == 1);
@@ -222,6 +224,14 @@ impl TaskIndex {
             let copies = UnjoinedCopies::new(scope.slots(), withheld_links);
             inconsistencies.operations.extend(copies.build_operations());
         }
+    }
+
+    /// The board of the create of the task `key`, if its slot is unlisted and shows the task. No key leads to that slot from
+    /// the others once the move that left it is written off or void.
+    fn find_unmoved_copy(&self, key: ItemKey<'_>) -> Option<BoardId> {
+        let board = key.birth.board().filter(|_| !self.stores_every_board)?;
+        let slot = self.boards.get(&board)?.get_slot_by_key(key)?;
+        (!IndexScope { board, stores_every_board: false }.needs_check(slot)).then_some(board)
     }
 
     /// Whether the `linked` slots of `key` may belong to several tasks, so that they get no repair.
@@ -267,7 +277,9 @@ impl TaskIndex {
     fn insert_slot(&mut self, (board, board_index): (BoardId, u32), slot: &Slot) -> Option<u64> {
         let scope = IndexScope { board, stores_every_board: self.stores_every_board };
         if !scope.needs_check(slot) {
-            return None;
+            let is_unlisted_task = !self.stores_every_board && slot.key().birth.board().is_some();
+            let hash = is_unlisted_task.then(|| slot.key().compute_hash());
+            return hash.filter(|&hash| !self.list_boards_by_hash(hash).is_empty());
         }
         let hash = slot.key().compute_hash();
         let entry = IndexEntry { hash, board_index };

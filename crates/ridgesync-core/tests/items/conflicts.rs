@@ -110,6 +110,23 @@ fn an_older_copy_is_pending_until_the_departed_edit_returns() {
 }
 
 #[test]
+fn the_version_tag_of_a_pending_task_covers_its_missing_fields() {
+    let mut network = create_network();
+    let get_tag =
+        |network: &Network| network.devices[2].boards[&X].get_slot(b"t").unwrap().compute_tags(X).version;
+    let stale_tag = get_tag(&network);
+    network.commit(0, &[set_field(X, "t", "new", Some(2))]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver(2, network.log.len() - 1);
+    network.commit(1, &[move_task(X, "t", Z)]);
+    network.commit(1, &[move_task(Z, "t", X)]);
+    network.deliver(2, network.log.len() - 1);
+    let (_, pending) = network.devices[2].boards[&X].pending_tasks().next().unwrap();
+    assert_eq!(pending.missing_fields, ["new"]);
+    assert_ne!(get_tag(&network), stale_tag);
+}
+
+#[test]
 fn a_pending_task_can_be_set_moved_and_deleted() {
     let mut network = create_pending_task();
     assert_eq!(network.try_commit(2, &[create_task(X, "t", &[])]).unwrap_err().code(), "item_exists");

@@ -335,6 +335,43 @@ fn a_move_or_a_delete_that_follows_a_written_off_move_removes_the_task_from_its_
 }
 
 #[test]
+fn a_tablet_applies_a_move_or_a_delete_after_a_written_off_move_to_the_first_board_without_an_archive() {
+    for (is_deleted, joins_later) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut fleet = Fleet::new(&["XY", "YZ", "*", if joins_later { "YZ" } else { "XYZ" }, "X"]);
+        let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
+        fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"crew": 7}}]));
+        fleet.meet_all();
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        let lost = fleet.commit(AUTHOR, json!([{"op": "move", "board": x, "item": "task", "to": y}]));
+        [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        let (operation, expected) = match is_deleted {
+            true => (json!({"op": "delete", "board": y, "item": "task"}), json!({})),
+            false => (json!({"op": "move", "board": y, "item": "task", "to": z}), json!({"Z": {"crew": 7}})),
+        };
+        let later = fleet.commit(TABLET, json!([operation]));
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        write_off(&mut fleet, ARCHIVE, lost);
+        let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
+        for device in [MATE, OTHER_AUTHOR] {
+            apply_deliveries(
+                &mut fleet.replicas[device],
+                vec![Delivery::Notices(vec![notice.clone()])],
+                fleet.now,
+            )
+            .unwrap();
+        }
+        fleet.copy_entry(later, TABLET, MATE);
+        if joins_later {
+            fleet.change_replica_set(MATE, "X", "");
+            fleet.run_meeting(MATE, OTHER_AUTHOR, false);
+        }
+        assert_eq!(fleet.get_count(MATE, 'X'), Some(0));
+        assert_eq!(list_copies(&fleet, MATE), expected, "is_deleted {is_deleted}, joins_later {joins_later}");
+    }
+}
+
+#[test]
 fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_of_a_reissue() {
     let (mut fleet, lost) = lose_transaction(&[]);
     let mut dot = lost;
