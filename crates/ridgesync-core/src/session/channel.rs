@@ -73,6 +73,8 @@ pub(super) struct Peer {
     /// Whether this device had had no news of an archive for days when the peer's `Hello` arrived.
     pub was_met_partitioned: bool,
     pub is_gateway: bool,
+    /// The entries whose second copy the peer, an archive, has offered, until this device has confirmed them.
+    pub offered_copies: DotSet,
     pub is_unsubscribed: bool,
     pub is_relay_paused: bool,
     pub is_synced: bool,

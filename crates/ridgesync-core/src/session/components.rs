@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::alerts::AlertExchange;
 use super::announce::{
     Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, RelayFloorGossip, ReportExchange,
-    receive_neighbors,
+    confirm_offered_copies, pin_copies, receive_neighbors,
 };
 use super::attachments::{Allowance, AttachmentExchange, settle_unread};
 use super::channel::{Channel, Inputs, Peer};
@@ -18,8 +18,8 @@ use super::mover_names::MoverNames;
 use super::notices::NoticeExchange;
 use super::opening::Opening;
 use super::peer_messages::{
-    deliver_peer_boards, observe_request, receive_inventory, record_first_copies, record_peer_names,
-    record_stored_entries,
+    deliver_peer_boards, observe_request, receive_inventory, record_copies, record_first_copies,
+    record_peer_names, record_stored_entries,
 };
 use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
@@ -29,7 +29,7 @@ use super::wire::{self, Message, Phase, Purpose, Request, Stream};
 use crate::delivery::Download;
 use crate::state::{JoinRequest, RefillRequest};
 use crate::store::StoreError;
-use crate::{BoardSet, Delivery, DotSet, ProtocolPath, Time, View};
+use crate::{BoardSet, DecodeError, Delivery, DotSet, ProtocolPath, Time, View};
 
 /// The peer keeps a set until this side acknowledges its removal, which it does after this many.
 const MAX_RETIRED_SET_COUNT: usize = 4;
@@ -253,17 +253,24 @@ impl Components {
             Message::RelayFloor(entry_count) => self.floors.receive_floor(entry_count),
             Message::Push(frame) => self.announce.receive_push(&frame, channel)?,
             Message::Receipt(bytes) => {
-                let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?;
+                let dots = decode_plain_dots(&bytes)?;
                 record_first_copies(&dots, &DotSet::new(), inputs, channel);
                 record_stored_entries(dots, inputs, channel);
             }
             Message::Copies(bytes) => {
-                let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?
-                    .select_device(inputs.config.peer);
+                let dots = decode_plain_dots(&bytes)?.select_device(inputs.config.peer);
                 peer.news_count += u64::from(!dots.is_subset(inputs.state.whole()));
-                let is_new =
-                    inputs.config.is_peer_archive && !dots.is_subset(inputs.state.custody().pinned_dots());
-                channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
+                channel.deliveries.extend(pin_copies(dots, inputs));
+            }
+            Message::CopiesOffered(bytes) => {
+                peer.offered_copies = decode_plain_dots(&bytes)?.select_device(inputs.config.peer);
+                channel
+                    .deliveries
+                    .extend(pin_copies(peer.offered_copies.intersection(inputs.state.whole()), inputs));
+                self.fetch.renew_offered_copies();
+            }
+            Message::CopiesStored(bytes) => {
+                record_copies(&inputs.state.select_own_dots(&decode_plain_dots(&bytes)?), inputs, channel)
             }
             Message::StampFloor { .. } | Message::StampBounds { .. } => {}
             Message::ForeignWrites { cut, added_boards } => {
@@ -327,9 +334,9 @@ impl Components {
         // It precedes the entries, so that they are never stored without being pinned.
         if config.is_peer_archive && !inputs.state.role().is_archive() && has_deliveries {
             let dots = channel.received_dots.filter_devices(|device| device == config.peer);
-            channel
-                .deliveries
-                .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Pinned(dots)));
+            let offered = pin_copies(dots.intersection(&self.peer.offered_copies), inputs);
+            let unarchived = (!dots.is_empty()).then_some(Delivery::Pinned(dots));
+            channel.deliveries.splice(first_index..first_index, offered.into_iter().chain(unarchived));
         }
         let download = self.fetch.describe_download(inputs.state.role().is_archive());
         // The first report replaces that of an earlier session, which may have ended within a response.
@@ -483,6 +490,7 @@ impl Components {
         if !channel.lifecycle.is_serving_only() {
             self.floors.poll_floor(self.fetch.is_awaiting_urgent(), inputs, peer, channel);
             self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
+            confirm_offered_copies(inputs, peer, channel);
         }
         let claim = self.gossip.take_changed_claim(inputs, channel);
         for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
@@ -666,6 +674,10 @@ fn prepare_request(
         return Ok(false);
     }
     announce.send_inventory(false, inputs, channel).map(|()| true)
+}
+
+fn decode_plain_dots(bytes: &[u8]) -> Result<DotSet, DecodeError> {
+    DotSet::decode(bytes, &DotSet::new(), Encoding::Plain)
 }
 
 /// The delivery that makes the replica forget damaged entries. Any other error ends the session.

@@ -131,7 +131,7 @@ pub(super) fn record_first_copies(
 }
 
 /// Records the peer as a holder of those of this archive's entries `dots` that lack one.
-fn record_copies(dots: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
+pub(super) fn record_copies(dots: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
     let dots = inputs.state.custody().copy_holders().select_assignable(inputs.config.peer, dots);
     channel.deliveries.extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));
 }

@@ -62,6 +62,8 @@ pub const REPLACING_HISTORY: Stream = Stream::new(Priority::Relay, 5);
 pub const ARCHIVED: Stream = Stream::new(Priority::Relay, 6);
 /// The labels that lack a dot or a confirmed first name at the requester.
 pub const UNCONFIRMED_NAMES: Stream = Stream::new(Priority::Relay, 7);
+/// The entries whose second copy an archive has offered. They can be long, so they follow all that a device waits for.
+pub const OFFERED_COPIES: Stream = Stream::new(Priority::Relay, 8);
 
 impl Stream {
     const fn new(priority: Priority, rank: u8) -> Self {

@@ -215,10 +215,10 @@ define_durations! {
         report_budget_interval_ms = 30_000, 5_000..=120_000;
         /// Up to this round trip, a meeting also waits until the peer has stored this device's own report.
         max_awaited_round_trip_ms = 50, 0..=1_000;
-        /// An archive offers one long entry to a gateway as a second copy at most this often.
-        long_offer_interval_s = 3_600, 60..=4 * 3_600;
+        /// An archive offers second copies to a further device once an open session has not confirmed them for this long.
+        offer_timeout_s = 3_600, 60..=4 * 3_600;
         /// A live session makes a further offer of second copies this often.
-        live_offer_interval_s = 3_600, 60..=4 * 3_600;
+        live_offer_interval_s = 600, 60..=4 * 3_600;
         /// An entry is offered to a second holder once a relay has met the first this long after the archive last did.
         remote_holder_interval_s = 86_400, 3_600..=3 * 86_400;
         /// A complete session sends the foreign writes at most this often.

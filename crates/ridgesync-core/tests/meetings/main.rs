@@ -34,6 +34,7 @@ mod satellite;
 mod scheduling;
 mod scoped;
 mod season;
+mod second_copies;
 #[path = "../support/seeds.rs"]
 mod seeds;
 mod short_windows;

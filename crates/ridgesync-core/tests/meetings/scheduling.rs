@@ -452,3 +452,30 @@ fn the_part_of_an_upload_that_follows_the_requests_travels_once() {
         assert_eq!(network.complete_meetings()[0].get_dialer_progress().entries_sent, entry_count as u64);
     }
 }
+
+#[test]
+fn a_tablet_that_stalls_during_its_claim_follows_the_mate_that_leads_meanwhile() {
+    let mut network = create_network(&["*", "A", "A", "A"]);
+    fill_board(&mut network.fleet, AUTHOR, 'A', 100);
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    network.configure = |config| SessionConfig {
+        is_metered: config.is_peer_archive,
+        is_live: !config.is_peer_archive,
+        ..config
+    };
+    network.connect([TABLET + 1, TABLET], 1);
+    network.run_for(1_000);
+    network.links[0].is_stalled = true;
+    [TABLET, TABLET + 1].into_iter().for_each(|tablet| connect_by_satellite(&mut network, [tablet, ARCHIVE]));
+    network.run_for(20);
+    network.links[2].is_stalled = true;
+    network.run_for(1_000);
+    // The session on the uplink runs before the one that reads the mate's claim.
+    for index in [2, 0] {
+        network.links[index].is_stalled = false;
+        network.run_for(20);
+    }
+    let follower_bytes = network.complete_meetings()[2].byte_count;
+    assert!(follower_bytes < 10_000, "the follower's uplink has carried {follower_bytes} B");
+    assert_eq!(network.fleet.hash_board(TABLET + 1, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}

@@ -7,7 +7,8 @@ use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, Stamp, Time};
 
 /// An entry ends with the slot that takes it above this many bytes. The next tablet downloads it whole, to take custody.
-const MAX_EXPIRY_LENGTH: usize = 8 << 10;
+/// A meeting on an uplink takes one such entry, which expires about 900 tasks.
+const MAX_EXPIRY_LENGTH: usize = 32 << 10;
 
 /// One step reads about this many slots.
 const MAX_SCANNED_COUNT: usize = 50_000;

@@ -9,7 +9,7 @@ mod relay_floors;
 mod replication;
 mod reports;
 
-pub(super) use self::copies::CopyAssignments;
+pub(super) use self::copies::{CopyAssignments, confirm_offered_copies, pin_copies};
 pub(super) use self::foreign_writes::ForeignWriteGossip;
 pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;

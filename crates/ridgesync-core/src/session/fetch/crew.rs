@@ -20,6 +20,8 @@ pub struct CrewRole {
     forwarding_start_ms: Option<u64>,
     /// Since when a follower has known that its leader's uplink is silent.
     stall_start_ms: Option<u64>,
+    /// When a poll first found the claim's timeout about to end.
+    claim_overdue_ms: Option<u64>,
     has_started: bool,
     /// Whether the crew had one cut at the election, and since when it has not had one.
     was_level: bool,
@@ -209,10 +211,18 @@ impl CrewRole {
                     || member.peer_claim.is_some()
                     || member.peer_active.is_subset(inputs.state.active()))
         };
-        let claimed_ms = self.phase.map_or(0, |(_, since_ms)| since_ms);
         let is_confirmed = crew.has_seen_claim && crew.members.iter().all(is_ready);
-        (is_confirmed || !channel.wait_until(claimed_ms + inputs.get_tuning().fetch.claim_timeout_ms, now))
+        (is_confirmed || self.poll_claim_timeout(inputs, channel))
             && self.set_phase(Some(Phase::Downloading), inputs)
+    }
+
+    /// Whether the claim has waited for `claim_timeout_ms`. The last part of that starts at a poll, so that a device
+    /// whose process was stalled reads the claims that have arrived meanwhile before it leads.
+    fn poll_claim_timeout(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let (timeout_ms, now) = (inputs.get_tuning().fetch.claim_timeout_ms, inputs.now);
+        let (claimed_ms, last_part_ms) = (self.phase.map_or(0, |(_, since_ms)| since_ms), timeout_ms / 4);
+        !channel.wait_until(claimed_ms + timeout_ms - last_part_ms, now)
+            && !channel.wait_until(*self.claim_overdue_ms.get_or_insert(now.monotonic_ms) + last_part_ms, now)
     }
 
     /// Returns whether the phase has changed.
@@ -220,6 +230,7 @@ impl CrewRole {
         let has_changed = self.phase.map(|(phase, _)| phase) != phase;
         if has_changed {
             self.phase = phase.map(|phase| (phase, inputs.now.monotonic_ms));
+            self.claim_overdue_ms = None;
             let claim = phase.map(|phase| Claim {
                 peer: inputs.config.peer,
                 is_peer_archive: self.has_complete_archive(inputs),

@@ -42,7 +42,7 @@ use self::turns::{get_turn_kind, release_turn, take_turn};
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::hub::TurnKind;
-use super::streams::{CREW_BOARDS, CUSTODY, MAX_REPLICATED_COUNT, Priority, UPLOAD};
+use super::streams::{CREW_BOARDS, CUSTODY, MAX_REPLICATED_COUNT, OFFERED_COPIES, Priority, UPLOAD};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
@@ -94,7 +94,17 @@ impl Fetch {
 
     /// Whether this side may send `Synced`. A tablet's final check follows the archive's last request.
     pub fn is_synced(&self, inputs: &Inputs<'_>, peer: &Peer) -> bool {
-        self.has_finished() && (peer.is_synced || !FinalCheck::is_needed(inputs))
+        self.has_finished()
+            && (peer.is_synced || !FinalCheck::is_needed(inputs))
+            && (peer.offered_copies.is_empty() || self.is_idle(RELAY))
+    }
+
+    /// Lists the needs for relay data again, since an offer of second copies can follow the end of their round.
+    pub fn renew_offered_copies(&mut self) {
+        if let Some(round) = &mut self.rounds[RELAY] {
+            round.asked.remove(&OFFERED_COPIES);
+            round.is_listed = false;
+        }
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -418,6 +428,8 @@ impl Fetch {
         let is_allowed = |stream| match stream {
             RENAMES => takes_renames,
             UNCONFIRMED_NAMES => has_named_boards,
+            // The offer is to this device, so its crew's leader does not download it.
+            OFFERED_COPIES => has_named_boards && inputs.is_relaying(),
             _ => index != RELAY || takes_relay_data || (stream == NAMES && takes_names),
         };
         // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.
@@ -518,6 +530,7 @@ impl Fetch {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
                 NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS | REPLACING_HISTORY => false,
+                OFFERED_COPIES => !inputs.is_relaying(),
                 stream if stream.is_urgent() => open.has_lost_transfer(inputs.state),
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };

@@ -18,7 +18,17 @@ pub const REPLACEMENT: usize = 2;
 /// The streams of each round, in the order of their requests.
 pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
-    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, RENAMES, ARCHIVED, UNCONFIRMED_NAMES],
+    &[
+        REFILL,
+        UNARCHIVED,
+        NEIGHBORHOOD,
+        CARRIED_SNAPSHOTS,
+        NAMES,
+        RENAMES,
+        ARCHIVED,
+        UNCONFIRMED_NAMES,
+        OFFERED_COPIES,
+    ],
     &[REPLACING_SNAPSHOTS, REPLACING_HISTORY],
 ];
 

@@ -3,8 +3,8 @@
 use super::carried_snapshots::request_carried_snapshots;
 use super::labels::request_incomplete_labels;
 use super::needs::{
-    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, RENAMES, RequestContext,
-    UNARCHIVED, UNCONFIRMED_NAMES,
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, OFFERED_COPIES, REFILL, RENAMES,
+    RequestContext, UNARCHIVED, UNCONFIRMED_NAMES,
 };
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
@@ -26,6 +26,7 @@ pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Opt
             || (round.count_requests(stream) < MAX_REQUEST_COUNT
                 && round.get_request(stream) != Some(request))
     };
+    let is_link_idle = context.open_streams.iter().all(|open| matches!(*open, NAMES | UNCONFIRMED_NAMES));
     match stream {
         // A board that was joined from the log has had no snapshot to bring its name.
         NAMES if !config.names && !context.inputs.is_relaying() => round
@@ -43,11 +44,9 @@ pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Opt
             request_undelivered_entries(state, unarchived.difference(state.retention().relay_floor()))
         }
         // Earlier streams make some of these entries unnecessary, and measure the link.
-        ARCHIVED
-            if round.is_due(stream)
-                && context.open_streams.iter().all(|open| matches!(*open, NAMES | UNCONFIRMED_NAMES)) =>
-        {
-            request_archived_entries(context, inventory)
+        ARCHIVED if round.is_due(stream) && is_link_idle => request_archived_entries(context, inventory),
+        OFFERED_COPIES if round.is_due(stream) && is_link_idle => {
+            request_entries(context.peer.offered_copies.difference(state.whole()), u64::MAX)
         }
         _ if state.role().is_archive() => None,
         REFILL if round.is_due(stream) => {

@@ -1,5 +1,6 @@
 //! What the sessions of one device share.
 
+mod copy_offers;
 mod large_pieces;
 mod lexicons;
 mod paths;
@@ -16,6 +17,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+use self::copy_offers::CopyOffers;
 pub(super) use self::large_pieces::{LargePiece, LargePieces};
 pub(super) use self::lexicons::LastTraining;
 use self::lexicons::LexiconCache;
@@ -50,6 +52,7 @@ struct Shared {
     unarchived_index: Mutex<UnarchivedIndex>,
     visible_bounds: Mutex<VisibleBounds>,
     repair_claims: Mutex<RepairClaims>,
+    copy_offers: Mutex<CopyOffers>,
     recent_views: Mutex<RecentViews>,
     transfer_groups: Mutex<TransferGroups>,
     reported_boards: Mutex<ReportedBoards>,
@@ -111,6 +114,10 @@ impl Registration {
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {
         lock(&self.hub.0.repair_claims)
+    }
+
+    pub fn lock_copy_offers(&self) -> MutexGuard<'_, CopyOffers> {
+        lock(&self.hub.0.copy_offers)
     }
 
     pub fn lock_recent_views(&self) -> MutexGuard<'_, RecentViews> {
@@ -178,6 +185,7 @@ impl Drop for Registration {
         self.lock_archive_cuts().remove(&self.id);
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);
+        self.lock_copy_offers().remove_session(self.id);
     }
 }
 

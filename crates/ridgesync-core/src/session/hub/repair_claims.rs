@@ -9,10 +9,6 @@ pub struct RepairClaims {
     pub known_repairs: DotSet,
     /// The own entries that a peer stores. Each is archived once all earlier ones are.
     pub stored_elsewhere: DotSet,
-    /// The own entries that are known to be too long to be offered to a new holder on an uplink.
-    pub long_copies: DotSet,
-    /// The wall time at which one of those was last offered to a gateway all the same.
-    pub last_long_offer_s: u64,
     shares: Vec<Share>,
 }
 

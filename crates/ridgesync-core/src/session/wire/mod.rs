@@ -30,7 +30,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 42;
+const MESSAGE_KIND_COUNT: u64 = 44;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -133,6 +133,10 @@ pub(super) enum Message {
     Lexicon(LexiconMessage),
     /// The sender, or a relay on each of its live paths to an archive, carries no history of a cut with this many entries.
     RelayFloor(u64),
+    /// From an archive: these entries of the sender need a second copy. It replaces the last offer.
+    CopiesOffered(Vec<u8>),
+    /// The sender stores these entries of an offer, and keeps them for good. Both sets are in the plain encoding.
+    CopiesStored(Vec<u8>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -244,6 +244,8 @@ fn list_messages() -> Vec<Message> {
         Message::Lexicon(LexiconMessage::Part { manifest: Some(Default::default()), bytes: bytes() }),
         Message::Alerts(AlertMessage::RefillRequest),
         Message::RelayFloor(5),
+        Message::CopiesOffered(vec![1, 2]),
+        Message::CopiesStored(vec![1, 2]),
     ]
 }
 
