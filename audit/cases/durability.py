@@ -72,7 +72,7 @@ def check_crashes_around_checkpoints(fleet: Fleet) -> None:
 
 @register_case
 def check_data_directory_protection(fleet: Fleet) -> None:
-    """Files are private. A second node and a damaged identity are refused without effect."""
+    """Files are private. A second node and two damaged copies of the identity are refused without effect."""
     node = fleet.add_node("tablet")
     board = share_board(node)
     for path in (node.directory, *node.directory.rglob("*")):
@@ -90,7 +90,8 @@ def check_data_directory_protection(fleet: Fleet) -> None:
     node.stop()
     identity_path = node.directory / "identity.pem"
     identity = identity_path.read_bytes()
-    identity_path.write_bytes(identity[: len(identity) // 2])
+    for path in (identity_path, node.directory / "identity.pem.copy"):
+        path.write_bytes(identity[: len(identity) // 2])
     require_refused_start("identity.pem")
     identity_path.write_bytes(identity)
     node.start()

@@ -139,7 +139,7 @@ pub enum Download {
 impl Delivery {
     /// Whether a replica on a full disk must ingest it too.
     pub(crate) fn is_ingested_on_full_disk(&self) -> bool {
-        matches!(self, Self::Damaged(_) | Self::SharedBoards(_) | Self::Alerts(_))
+        matches!(self, Self::Damaged(_) | Self::SharedBoards(_) | Self::Alerts(_) | Self::Notices(_))
     }
 
     /// Whether its session can go on before the replica has ingested it.

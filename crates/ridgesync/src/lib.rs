@@ -23,6 +23,7 @@ pub mod links;
 mod net;
 mod node;
 pub mod query;
+mod redundant_file;
 mod restricted;
 mod schemas;
 mod session;

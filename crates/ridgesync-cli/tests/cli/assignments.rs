@@ -148,7 +148,9 @@ fn forbidden_boards_wait_for_their_grant_and_bad_input_or_a_damaged_file_changes
     tablet.sync_with(&hq);
 
     tablet.process.stop().unwrap();
-    fs::write(fleet.get_path("tablet/followed-assignments"), "damaged").unwrap();
+    for name in ["followed-assignments", "followed-assignments.copy"] {
+        fs::write(fleet.get_path("tablet").join(name), "damaged").unwrap();
+    }
     let tablet = fleet.start_enrolled("tablet");
     assert_contains(&tablet.run(&["assignment", "list"]), &["followed-assignments is invalid"]);
     tablet.run(&["assignment", "follow", "Crew"]);

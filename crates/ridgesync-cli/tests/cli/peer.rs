@@ -30,7 +30,9 @@ fn only_saved_changes_of_the_peers_survive_a_kill() {
     assert_eq!(tablet.run_json(&["peer", "remove", &saved, "--save"]), json!({"peers": []}));
 
     drop(tablet.process);
-    std::fs::write(tablet.data_directory.join("saved-peers"), "{").unwrap();
+    for name in ["saved-peers", "saved-peers.copy"] {
+        std::fs::write(tablet.data_directory.join(name), "{").unwrap();
+    }
     tablet.process = NodeCommand::new(EXECUTABLE, &tablet.data_directory).start().unwrap();
     assert_contains(&tablet.run(&["status"]), &["The saved peers are not dialed", "saved-peers"]);
 }

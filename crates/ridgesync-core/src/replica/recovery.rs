@@ -7,8 +7,10 @@ use std::collections::BTreeSet;
 
 use super::alerts::recover_alerts;
 use super::log::{append_entry, finish_removal, replace_written_off, store_entries};
+use super::reports::recover_contacts;
 use super::staging::Staging;
 use super::staging::author::Author;
+use super::tasks::closed_boards::update_closing;
 use super::tasks::gateway::drop_gateway_boards;
 use super::{Replica, ReplicaConfig};
 use crate::causality::Walker;
@@ -25,7 +27,8 @@ impl<S: Store> Replica<S> {
         Ok(Self::from_state(store, state, Author::new(config.seed, config.lineage)))
     }
 
-    /// Stages the parts of `copy` that decide how entries are stored: notices, pinned dots and joined boards.
+    /// Stages the parts of `copy` that decide how entries are stored: notices, pinned dots and joined boards
+    /// with their closings. An archive also gets its meetings and reports.
     pub fn begin_recovery(&mut self, copy: &RecoveryState, now: Time) -> Result<(), StoreError> {
         self.ingest(Delivery::Notices(copy.notices.values().cloned().collect()), now)?;
         self.run_staged(|staging, _| {
@@ -35,11 +38,14 @@ impl<S: Store> Replica<S> {
             ))?;
             let state = staging.state.collect_recovery_state();
             let join = copy.members.union(&copy.hidden.difference(&state.hidden)).difference(&state.members);
-            if staging.state.role().is_archive() || join.is_empty() {
-                return Ok(());
+            if staging.state.role().is_archive() {
+                return recover_contacts(staging, copy);
             }
-            drop_gateway_boards(staging)?;
-            staging.record(ReplicaSetEvent::Changed { join, leave: BoardSet::default() })
+            if !join.is_empty() {
+                drop_gateway_boards(staging)?;
+                staging.record(ReplicaSetEvent::Changed { join, leave: BoardSet::default() })?;
+            }
+            restore_closings(staging, copy, &copy.members.union(&copy.hidden))
         })
     }
 
@@ -61,7 +67,9 @@ impl<S: Store> Replica<S> {
                 staging.record(ReplicaSetEvent::BoardsHidden(hidden))?;
             }
             let leave = copy.retained.union(&copy.absent).intersection(&state.members.union(&state.hidden));
-            staging.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave })
+            staging.record(ReplicaSetEvent::Changed { join: BoardSet::default(), leave })?;
+            let closed = BoardSet::from_iter(copy.closings.keys().copied());
+            restore_closings(staging, copy, &closed.difference(&copy.members).difference(&copy.hidden))
         })
     }
 
@@ -104,6 +112,21 @@ fn restore_created_boards(staging: &mut Staging<impl Store>, copy: &RecoveryStat
     }
     drop_gateway_boards(staging)?;
     staging.record(VisibilityEvent::BoardsRestored(boards))
+}
+
+/// Gives `boards` the closings that `copy` has for them. Their slots can be older than those.
+fn restore_closings(
+    staging: &mut Staging<impl Store>,
+    copy: &RecoveryState,
+    boards: &BoardSet,
+) -> Result<(), StoreError> {
+    for (&board, &closing) in copy.closings.iter().filter(|(board, _)| boards.contains(**board)) {
+        if staging.state.replica_set().closings().get_closing(board) != closing {
+            staging.record(ReplicaSetEvent::ClosingChanged(board, closing))?;
+            update_closing(staging, board, None)?;
+        }
+    }
+    Ok(())
 }
 
 fn restore_names(

@@ -2,7 +2,9 @@
 
 use super::staging::Staging;
 use crate::state::arrivals::load_row;
-use crate::state::{ArchiveTime, FreshnessEvent, Profile, ProfileSummary, Report, StoredReport};
+use crate::state::{
+    ArchiveTime, FreshnessEvent, Profile, ProfileSummary, RecoveryState, Report, StoredReport,
+};
 use crate::store::peer_cache::CacheKey;
 use crate::store::{Store, StoreError, Table};
 use crate::types::serialization::serialize;
@@ -66,6 +68,26 @@ pub fn confirm_report(
         stored.archived_profile_hash = has_profile.then_some(report.profile_hash);
     }
     staging.record(FreshnessEvent::ReportStored(report.device, Some(Box::new(stored))))
+}
+
+/// Restores an archive's meetings and reports from `copy`. A device whose boards the store lacks may hold any transaction.
+pub fn recover_contacts(staging: &mut Staging<impl Store>, copy: &RecoveryState) -> Result<(), StoreError> {
+    for (&peer, meeting) in &copy.meetings {
+        if staging.state.freshness().meetings().get(&peer) != Some(meeting) {
+            staging.record(FreshnessEvent::MeetingRecovered(peer, *meeting))?;
+        }
+    }
+    for (&device, stored) in &copy.reports {
+        let known = staging.state.freshness().reports().get(&device);
+        if known == Some(stored) {
+            continue;
+        }
+        if known.is_some_and(|known| known.profile != stored.profile) {
+            store_reported_boards(staging, device, None)?;
+        }
+        staging.record(FreshnessEvent::ReportStored(device, Some(Box::new(stored.clone()))))?;
+    }
+    Ok(())
 }
 
 fn store_reported_boards(

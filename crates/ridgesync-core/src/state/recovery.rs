@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
-use super::State;
+use super::{Closing, State, StoredReport};
 use crate::alerts::AlertLog;
-use crate::{BoardId, BoardSet, DotRange, DotSet, Notice, SignedNotice};
+use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Notice, SignedNotice};
 
 /// What a tablet keeps of a board. The variant order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +25,7 @@ pub enum Membership {
 }
 
 /// One change of a [`RecoveryState`]. The variant order is part of the disk format.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RecoveryRecord {
     /// A revocation or a write-off.
     Notice(SignedNotice),
@@ -43,7 +44,21 @@ pub enum RecoveryRecord {
     Pinned(DotRange),
     /// Alerts and acknowledgements.
     Alerts(crate::MirroredAlerts),
+    /// Replaces what a tablet does when the board is closed, and whether it has left the board by itself.
+    Closing(BoardId, MirroredClosing),
+    /// An archive's latest meeting with a device: its wall time, and whether that device is an archive.
+    Meeting(DeviceId, (u64, bool)),
+    /// The latest report of a device that an archive has.
+    Report(Box<MirroredReport>),
 }
+
+/// The content of a [`RecoveryRecord::Closing`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirroredClosing(Closing);
+
+/// The content of a [`RecoveryRecord::Report`]. It lacks the device's boards, which are unknown until its next report.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MirroredReport(StoredReport);
 
 /// The part of a replica's state that its entries do not determine, collected from [`RecoveryRecord`]s.
 #[derive(Clone, Debug, Default)]
@@ -61,6 +76,10 @@ pub struct RecoveryState {
     pub(crate) absent: BoardSet,
     pub(crate) pinned_dots: DotSet,
     pub(crate) alerts: AlertLog,
+    /// A board without a record is missing, and one whose record has the default is not.
+    pub(crate) closings: OrdMap<BoardId, Closing>,
+    pub(crate) meetings: OrdMap<DeviceId, (u64, bool)>,
+    pub(crate) reports: OrdMap<DeviceId, StoredReport>,
 }
 
 impl RecoveryState {
@@ -80,6 +99,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
         let (mut notices, mut names) = (OrdMap::new(), OrdMap::<BoardId, Arc<str>>::new());
         let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
         let mut alerts = AlertLog::default();
+        let (mut closings, mut meetings, mut reports) = (OrdMap::new(), OrdMap::new(), OrdMap::new());
         for record in records {
             match record {
                 RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice.clone(), signed)),
@@ -90,6 +110,9 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
                 RecoveryRecord::Membership(board, membership) => drop(memberships.insert(board, membership)),
                 RecoveryRecord::Pinned(range) => pinned.push(range),
                 RecoveryRecord::Alerts(mirrored) => alerts.insert_mirrored(mirrored),
+                RecoveryRecord::Closing(board, closing) => drop(closings.insert(board, closing.0)),
+                RecoveryRecord::Meeting(peer, meeting) => drop(meetings.insert(peer, meeting)),
+                RecoveryRecord::Report(stored) => drop(reports.insert(stored.0.report.device, stored.0)),
             }
         }
         let select_boards = |membership| {
@@ -106,6 +129,9 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
             absent: select_boards(Membership::Absent),
             pinned_dots: pinned.into_iter().collect(),
             alerts,
+            closings,
+            meetings,
+            reports,
         }
     }
 }
@@ -120,7 +146,11 @@ impl State {
             alerts: self.alerts.clone(),
             ..RecoveryState::default()
         };
-        if !self.role.is_archive() {
+        if self.role.is_archive() {
+            state.meetings = self.freshness.meetings().clone();
+            state.reports = self.freshness.reports().clone();
+        } else {
+            state.closings = self.replica_set.closings().get_all().clone();
             // A gateway's boards are a cache.
             let stored = if self.role.is_gateway() {
                 BoardSet::default()
@@ -143,9 +173,12 @@ impl State {
             && self.snapshots.retained().ptr_eq(previous.snapshots.retained())
             && [self.active(), self.joining(), self.hidden()]
                 == [previous.active(), previous.joining(), previous.hidden()]
+            && self.replica_set.closings().get_all().ptr_eq(previous.replica_set.closings().get_all())
             && self.custody.pinned_dots() == previous.custody.pinned_dots();
         if is_unchanged {
-            self.list_alert_records(&previous.alerts)
+            let contacts =
+                self.list_contact_records(previous.freshness.meetings(), previous.freshness.reports());
+            [self.list_alert_records(&previous.alerts), contacts].concat()
         } else {
             self.list_recovery_records(&previous.collect_recovery_state())
         }
@@ -172,10 +205,46 @@ impl State {
         }
         records.extend(state.pinned_dots.difference(&copy.pinned_dots).ranges().map(RecoveryRecord::Pinned));
         records.extend(self.list_alert_records(&copy.alerts));
+        for (board, closing) in list_changed_values(&copy.closings, &state.closings) {
+            let closing = closing.copied().unwrap_or_default();
+            if closing != copy.closings.get(&board).copied().unwrap_or_default() {
+                records.push(RecoveryRecord::Closing(board, MirroredClosing(closing)));
+            }
+        }
+        records.extend(self.list_contact_records(&copy.meetings, &copy.reports));
         records
+    }
+
+    /// The records that bring `meetings` and `reports` to those of an archive. On a tablet they say how fresh its boards are,
+    /// which a recovery can change.
+    fn list_contact_records(
+        &self,
+        meetings: &OrdMap<DeviceId, (u64, bool)>,
+        reports: &OrdMap<DeviceId, StoredReport>,
+    ) -> Vec<RecoveryRecord> {
+        if !self.role.is_archive() {
+            return Vec::new();
+        }
+        let meetings = list_changed_values(meetings, self.freshness.meetings())
+            .filter_map(|(peer, meeting)| Some(RecoveryRecord::Meeting(peer, *meeting?)));
+        let reports = list_changed_values(reports, self.freshness.reports()).filter_map(|(_, stored)| {
+            Some(RecoveryRecord::Report(Box::new(MirroredReport(stored?.clone()))))
+        });
+        meetings.chain(reports).collect()
     }
 
     fn list_alert_records(&self, copy: &AlertLog) -> Vec<RecoveryRecord> {
         self.alerts.list_mirrored_records(copy, self.device).into_iter().map(RecoveryRecord::Alerts).collect()
     }
+}
+
+/// The keys whose values differ, each with its value in `later`.
+fn list_changed_values<'a, K: Ord + Copy, V: PartialEq>(
+    earlier: &'a OrdMap<K, V>,
+    later: &'a OrdMap<K, V>,
+) -> impl Iterator<Item = (K, Option<&'a V>)> {
+    earlier.diff(later).map(|item| match item {
+        DiffItem::Add(key, value) | DiffItem::Update { new: (key, value), .. } => (*key, Some(value)),
+        DiffItem::Remove(key, _) => (*key, None),
+    })
 }

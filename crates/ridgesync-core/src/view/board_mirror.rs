@@ -33,11 +33,13 @@ impl View {
         unarchived.filter_devices(|device| device != state.device()).intersection(state.whole())
     }
 
-    /// Whether this view shows anything that `earlier` and the device's own entries do not determine.
+    /// Whether this view shows anything that `earlier` and the device's whole own entries do not determine. After a restore,
+    /// a peer can return an own entry trimmed, or only its effects.
     pub fn has_received_since(&self, earlier: &View) -> bool {
         let (state, added) = (&self.0, self.0.visible().difference(earlier.0.visible()));
         let activated = state.active().difference(earlier.0.active());
-        added != state.select_own_dots(&added)
+        !state.select_own_dots(&added).difference(state.whole()).is_subset(earlier.0.whole())
+            || added != state.select_own_dots(&added)
             || activated.iter().any(|board| {
                 board.creator() != state.device() || earlier.0.directory().boards().contains(board)
             })

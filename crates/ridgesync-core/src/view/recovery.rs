@@ -2,7 +2,7 @@
 
 use super::View;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, EntryRef, RecoveryRecord, RecoveryState, RequiredPast};
+use crate::{BoardSet, DotSet, EntryRef, RecoveryRecord, RecoveryState, RequiredPast};
 
 impl View {
     /// Whether the log lacks the whole `entry`, and this device may have its last copy or must never evict it.
@@ -18,6 +18,19 @@ impl View {
             && (!state.archived().contains(dot)
                 || dot.writer.device() == state.device()
                 || state.custody().pinned_dots().contains(dot))
+    }
+
+    /// Whether this view, which a recovery has produced, lacks an entry or a board of its replica set that `shown` had.
+    pub fn is_behind(&self, shown: &View) -> bool {
+        let (state, shown) = (&self.0, &shown.0);
+        !shown.visible().is_subset(state.visible())
+            || !shown.active().intersection(state.joining()).is_empty()
+    }
+
+    /// The own entries in the log that a tablet's mirror must have, if its board mirror has the visible cut `mirrored_cut`.
+    pub fn find_own_dots_to_mirror(&self, mirrored_cut: &DotSet) -> DotSet {
+        let state = &self.0;
+        state.select_own_dots(state.whole()).difference(&state.archived().intersection(mirrored_cut))
     }
 
     /// Those of `boards` whose name this view lacks.

@@ -1,15 +1,17 @@
 //! The identity files of a data directory.
 
 use std::fs;
-use std::io::{ErrorKind, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 
+use ring::signature::{Ed25519KeyPair, KeyPair};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
-use super::certificate::{DeviceInfo, FleetTrust};
+use super::certificate::{DeviceInfo, FleetTrust, PublicKey};
 use super::issuer::parse_seed;
 use crate::files::open_private_file;
+use crate::redundant_file::{load_redundant_file, read_redundant_file};
 use crate::storage::read_intact_content;
 use crate::{Error, Result};
 
@@ -24,7 +26,8 @@ pub fn read_device_info(data_directory: &Path) -> Result<DeviceInfo> {
 
 /// Reads the bearer token of the HTTP API.
 pub fn read_api_token(data_directory: &Path) -> Result<String> {
-    Ok(read_enrolled_file(data_directory, TOKEN_FILE_NAME)?.trim().to_owned())
+    let token = fs::read_to_string(data_directory.join(TOKEN_FILE_NAME));
+    Ok(token.map_err(|cause| describe_read_error(data_directory, TOKEN_FILE_NAME, cause))?.trim().to_owned())
 }
 
 /// Like [`read_api_token`], but replaces a token that is missing, or that no client could send.
@@ -73,9 +76,33 @@ pub(crate) struct Identity {
 
 impl Identity {
     pub(crate) fn load(data_directory: &Path) -> Result<Self> {
-        let text = read_enrolled_file(data_directory, IDENTITY_FILE_NAME)?;
-        Self::parse(text.as_bytes())
-            .map_err(|reason| Error::invalid_file(&data_directory.join(IDENTITY_FILE_NAME), reason))
+        Ok(Self::read_file(data_directory)?.0)
+    }
+
+    /// The identity and its PEM, from the copy of the file if that is missing or damaged.
+    pub(crate) fn read_file(data_directory: &Path) -> Result<(Self, Vec<u8>)> {
+        read_redundant_file(&data_directory.join(IDENTITY_FILE_NAME), Self::parse_file)
+            .map_err(|cause| describe_read_error(data_directory, IDENTITY_FILE_NAME, cause))
+    }
+
+    /// Writes the file or its copy again, if one is missing or damaged. The caller must hold the directory's lock.
+    pub(crate) fn repair_file(data_directory: &Path) {
+        // The start has read the identity already.
+        let _ = load_redundant_file(&data_directory.join(IDENTITY_FILE_NAME), Self::parse_file);
+    }
+
+    /// No signature covers the private key, so only a comparison with the certificate detects its damage.
+    fn parse_file(pem: &[u8]) -> io::Result<Self> {
+        let describe_damage = |reason: String| io::Error::new(ErrorKind::InvalidData, reason);
+        let identity = Self::parse(pem).map_err(|reason| describe_damage(reason.to_string()))?;
+        let key = Ed25519KeyPair::from_pkcs8_maybe_unchecked(identity.key.secret_der()).ok();
+        let is_matching = PublicKey::parse(&identity.chain[0])
+            .is_ok_and(|public_key| key.is_some_and(|key| key.public_key().as_ref() == public_key.0));
+        if is_matching {
+            Ok(identity)
+        } else {
+            Err(describe_damage("the private key does not match the certificate".into()))
+        }
     }
 
     pub(super) fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
@@ -92,13 +119,14 @@ impl Identity {
     }
 }
 
-fn read_enrolled_file(data_directory: &Path, file_name: &str) -> Result<String> {
+fn describe_read_error(data_directory: &Path, file_name: &str, cause: io::Error) -> Error {
     let path = data_directory.join(file_name);
-    fs::read_to_string(&path).map_err(|cause| match cause.kind() {
+    match cause.kind() {
         ErrorKind::NotFound => Error::InvalidArgument(format!(
             "data directory {} has no {file_name}; create it with `ridgesync enroll`",
             data_directory.display()
         )),
+        ErrorKind::InvalidData => Error::invalid_file(&path, cause),
         _ => Error::for_path("read", &path)(cause),
-    })
+    }
 }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
 use serde::{Deserialize, Serialize};
 
-use crate::files::replace_file_with;
+use crate::redundant_file::{load_redundant_file, replace_redundant_file};
 use crate::{PeerConfig, Result};
 
 const FILE_NAME: &str = "saved-peers";
@@ -33,11 +33,14 @@ struct Content {
 }
 
 impl PeerFile {
-    /// A file that is damaged or unreadable has no peers, and a [`PeerFile::load_error`].
+    /// If the file and its copy are both damaged or unreadable, there are no peers, and a [`PeerFile::load_error`].
     pub(super) fn load(data_directory: &Path) -> Self {
         let path = data_directory.join(FILE_NAME);
-        match read_peers(&path) {
+        match load_redundant_file(&path, parse_peers) {
             Ok(peers) => Self { path, peers, load_error: None },
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => {
+                Self { path, peers: Vec::new(), load_error: None }
+            }
             Err(cause) => {
                 let message = format!("cannot load {}: {cause}", path.display());
                 tracing::warn!(error = message, "the saved peers are not dialed; save them again");
@@ -62,12 +65,10 @@ impl PeerFile {
         let peers = Vec::from_iter(by_address.into_values().cloned());
         let content = Content { crc32: compute_checksum(&peers), peers };
         let bytes = encode_json(&content);
-        let result = replace_file_with(&self.path, |mut file| {
-            file.write_all(&bytes)?;
+        let result = replace_redundant_file(&self.path, &bytes, || {
             if self.load_error.is_none() {
                 return Ok(());
             }
-            file.sync_all()?;
             match fs::rename(&self.path, self.path.with_added_extension(DAMAGED_EXTENSION)) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 result => result,
@@ -88,11 +89,8 @@ impl PeerFile {
     }
 }
 
-fn read_peers(path: &Path) -> io::Result<Vec<PeerConfig>> {
-    let Content { peers, crc32 } = match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        bytes => serde_json::from_slice(&bytes?)?,
-    };
+fn parse_peers(bytes: &[u8]) -> io::Result<Vec<PeerConfig>> {
+    let Content { peers, crc32 } = serde_json::from_slice(bytes)?;
     let actual = compute_checksum(&peers);
     if actual != crc32 {
         return Err(io::Error::other(format!("the CRC-32 of peers is {actual}, expected {crc32}")));
@@ -114,18 +112,22 @@ mod tests {
     use super::*;
 
     #[test]
-    fn each_flipped_bit_and_truncation_is_reported() {
+    fn each_flipped_bit_and_truncation_is_repaired_or_reported() {
         let directory = tempfile::tempdir().unwrap();
         let peers = [PeerConfig { metered: true, local: true, ..PeerConfig::new("archive:7420") }];
         PeerFile::load(directory.path()).write_change(&peers, &[]).unwrap();
         assert_eq!(PeerFile::load(directory.path()).peers(), peers);
         let path = directory.path().join(FILE_NAME);
-        let intact = fs::read(&path).unwrap();
+        let copy_path = path.with_added_extension("copy");
+        let intact = fs::read(&copy_path).unwrap();
         for bit_index in 0..intact.len() * 8 {
             let mut flipped = intact.clone();
             flipped[bit_index / 8] ^= 1 << (bit_index % 8);
             for damaged in [&flipped[..], &intact[..bit_index / 8]] {
-                fs::write(&path, damaged).unwrap();
+                fs::write(&copy_path, &intact).and_then(|()| fs::write(&path, damaged)).unwrap();
+                assert_eq!(PeerFile::load(directory.path()).peers(), peers, "bit_index {bit_index}");
+                assert_eq!(fs::read(&path).unwrap(), intact);
+                fs::write(&copy_path, damaged).and_then(|()| fs::write(&path, damaged)).unwrap();
                 let file = PeerFile::load(directory.path());
                 assert!(file.peers().is_empty() && file.load_error().is_some(), "bit_index {bit_index}");
             }

@@ -262,17 +262,18 @@ impl<'a> Driver<'a> {
         let is_disk_full = AtomicBool::new(false);
         let ingest = async |outcome: &mut CallOutcome| {
             let deliveries = std::mem::take(&mut outcome.deliveries);
-            // They rely on the deliveries that were not stored.
+            let notices = list_notices(&deliveries);
+            // The others rely on the deliveries that were not stored.
             if is_disk_full.load(Ordering::Relaxed) {
+                host.writer.ingest_notices(notices).await;
                 return Ok(());
             }
             let can_serve = !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
             // An upload starts with a cached value, and must go on although the disk is full.
             let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
-            let notices = list_notices(&deliveries);
             let result = host.writer.ingest(deliveries, Some(generation)).await;
             if result.is_err() {
-                notices.iter().for_each(|signed| host.writer.unsaved_revocations.insert(signed));
+                host.writer.ingest_notices(notices).await;
             }
             match result {
                 Err(Error::Store(StoreError::Full)) if !is_optional && can_serve => {

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
+use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
 
+use super::board_mirror::BoardMirror;
 use crate::DiskStore;
 use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror};
 
@@ -19,6 +20,7 @@ const KEPT_LENGTH: usize = 4 << 20;
 pub(super) struct MirrorContents<'a> {
     entries: Vec<EntryRef<'a>>,
     pub requests: BTreeMap<&'a [u8], &'a [u8]>,
+    pub peer_names: BTreeMap<DeviceId, &'a str>,
     pub state: RecoveryState,
 }
 
@@ -44,6 +46,7 @@ impl<'a> MirrorContents<'a> {
                     records.push(RecoveryRecord::Membership(board, Membership::Retained))
                 }
                 MirrorRecord::State(record) => records.push(record),
+                MirrorRecord::PeerName { device, name } => drop(contents.peer_names.insert(device, name)),
                 MirrorRecord::Commit { .. } => {}
             }
         }
@@ -55,11 +58,15 @@ impl<'a> MirrorContents<'a> {
     }
 }
 
-/// Appends what the mirror lacks of the unarchived own entries, the request outcomes and the [`RecoveryState`].
+/// Appends what the mirror lacks of the [required](find_required_dots) own entries, the request outcomes and the [`RecoveryState`].
 ///
 /// A kill or a power loss can fall between a commit and its mirror records, the file can be damaged, and earlier
 /// releases wrote fewer kinds of record.
-pub(super) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+pub(super) fn complete_mirror(
+    store: &DiskStore,
+    view: &View,
+    board_mirror: &mut BoardMirror,
+) -> Result<(), StoreError> {
     store.borrow_mirror().reopen_if_changed();
     if store.borrow_mirror().is_complete() {
         return Ok(());
@@ -67,7 +74,8 @@ pub(super) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
     // If the mirror is unreadable, every record is appended again.
     let content = read_mirror(&store.directory_lock().path).unwrap_or_default();
     let content = store.borrow_mirror().remove_failed_append(content);
-    let records = encode_missing_records(&content, &view.find_unarchived_own_dots(), store, view)?;
+    let records =
+        encode_missing_records(&content, &find_required_dots(store, view, board_mirror), store, view)?;
     // A store in memory is no durable copy of what the file had.
     if content.is_empty() && !store.is_in_memory() && store.borrow_mirror().is_unreadable() {
         match store.replace_mirror(&records) {
@@ -80,9 +88,13 @@ pub(super) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
 }
 
 /// Repeats an append that has failed. If it fails again, the last commits have only one copy, and so are not acknowledged.
-pub(super) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+pub(super) fn confirm_mirror(
+    store: &DiskStore,
+    view: &View,
+    board_mirror: &mut BoardMirror,
+) -> Result<(), StoreError> {
     let has_failed = || !store.is_in_memory() && store.borrow_mirror().has_failed_append();
-    match has_failed() && (complete_mirror(store, view).is_err() || has_failed()) {
+    match has_failed() && (complete_mirror(store, view, board_mirror).is_err() || has_failed()) {
         true => Err(StoreError::OutcomeUnknown("cannot write the second copy to the mirror".into())),
         false => Ok(()),
     }
@@ -90,7 +102,12 @@ pub(super) fn confirm_mirror(store: &DiskStore, view: &View) -> Result<(), Store
 
 /// Drops the older records of a long mirror, once an archive has all of this device's entries. `archived` has those
 /// that peers have reported as archived, which a full disk can keep out of `view`.
-pub(super) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> Result<(), StoreError> {
+pub(super) fn trim_mirror(
+    store: &DiskStore,
+    view: &View,
+    archived: &DotSet,
+    board_mirror: &mut BoardMirror,
+) -> Result<(), StoreError> {
     if store.borrow_mirror().appended_length <= TRIM_LENGTH
         || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
         || !view.find_unarchived_own_dots().is_subset(archived)
@@ -106,14 +123,27 @@ pub(super) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> 
     }
     // Decoding skips the partial record at the start.
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
-    bytes.extend(encode_missing_records(&bytes, &DotSet::new(), store, view)?);
+    let required = match board_mirror.sync_visible_cut(store) {
+        Some(cut) => view.find_own_dots_to_mirror(&cut).difference(&archived.intersection(&cut)),
+        None => DotSet::new(),
+    };
+    bytes.extend(encode_missing_records(&bytes, &required, store, view)?);
     store.replace_mirror(&bytes)
 }
 
-/// The records that `mirror` lacks, with those of the own entries `unarchived`.
+/// The own entries that no archive is known to have, and those that lead from the durable state of `board_mirror` to `view`.
+/// A commit that follows one of them can be shown only with it.
+fn find_required_dots(store: &DiskStore, view: &View, board_mirror: &mut BoardMirror) -> DotSet {
+    match board_mirror.sync_visible_cut(store) {
+        Some(cut) => view.find_own_dots_to_mirror(&cut),
+        None => view.find_unarchived_own_dots(),
+    }
+}
+
+/// The records that `mirror` lacks, with those of the own entries `required`.
 fn encode_missing_records(
     mirror: &[u8],
-    unarchived: &DotSet,
+    required: &DotSet,
     store: &DiskStore,
     view: &View,
 ) -> Result<Vec<u8>, StoreError> {
@@ -122,7 +152,7 @@ fn encode_missing_records(
         MirrorRecord::State(record).encode(&mut records);
     }
     let mirrored: DotSet = contents.entries.iter().map(|entry| entry.dot).collect();
-    store.scan_dots(&unarchived.difference(&mirrored), &mut |EntryRef { dot, stamp, body }| {
+    store.scan_dots(&required.difference(&mirrored), &mut |EntryRef { dot, stamp, body }| {
         MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
     })?;
     // An archived entry need not return whole, so its row is as necessary as any other.
@@ -131,5 +161,11 @@ fn encode_missing_records(
             MirrorRecord::Request { key, value }.encode(&mut records);
         }
     })?;
+    // The names are only labels, so damaged ones are left out.
+    for (device, name) in store.load_peer_names().unwrap_or_default() {
+        if contents.peer_names.get(&device) != Some(&&*name) {
+            MirrorRecord::PeerName { device, name: &name }.encode(&mut records);
+        }
+    }
     Ok(records)
 }

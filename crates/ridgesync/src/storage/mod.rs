@@ -11,11 +11,12 @@ mod store;
 mod unsaved_revocations;
 mod upkeep;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Replica, ReplicaConfig};
+use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Notice, Replica, ReplicaConfig, SignedNotice};
 
 pub use self::backup::{BackupReport, create_backup};
 use self::board_mirror::{BoardMirror, read_mirrored_entries};
@@ -33,6 +34,7 @@ pub(crate) use self::unsaved_revocations::UnsavedRevocations;
 use crate::Result;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
+use crate::identity::Identity;
 
 /// A replica on its data directory. It owns durability: a view is published only after the store has synced it, and a
 /// commit is confirmed only once a second file has it.
@@ -55,6 +57,8 @@ pub(crate) struct Storage {
     loss_marker: LossMarker,
     pending_salvage: PendingSalvage,
     unsaved_peer_names: Vec<(DeviceId, String)>,
+    /// The notices that have arrived on a full disk, whether or not they have fit.
+    unsaved_notices: BTreeMap<Notice, SignedNotice>,
 }
 
 /// Counts since the start.
@@ -80,10 +84,12 @@ impl Storage {
         let counts =
             StorageCounts { damage_count: u64::from(was_damaged).into(), ..StorageCounts::default() };
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
+        let mut board_mirror = BoardMirror::open(&replica);
         // Whatever the first view shows must have its second copy. `resume_upkeep` reports a failure.
-        let _ = complete_mirror(replica.store(), &replica.view());
+        let _ = complete_mirror(replica.store(), &replica.view(), &mut board_mirror);
+        Identity::repair_file(&lock.path);
         Ok(Self {
-            board_mirror: BoardMirror::open(&replica),
+            board_mirror,
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
             loss_marker: LossMarker::open(&replica),
@@ -98,6 +104,7 @@ impl Storage {
             archived_own_dots: DotSet::new(),
             pending_salvage: PendingSalvage::default(),
             unsaved_peer_names: Vec::new(),
+            unsaved_notices: BTreeMap::new(),
         })
     }
 
@@ -128,17 +135,14 @@ impl Storage {
         self.unsaved_peer_names.push((device, name));
     }
 
-    /// Like [`Storage::flush`], for local writes: the received data that they follow gets a synced second copy too.
-    pub(crate) fn flush_commits(&mut self) -> Result<(), StoreError> {
-        self.flush()?;
-        self.sync_board_mirror();
-        Ok(())
-    }
-
-    /// Succeeds if the flushed commits have their second copy, and so may be acknowledged.
+    /// Succeeds if the flushed commits, and the received data that they follow, have a synced second copy. Only then may they
+    /// be acknowledged.
     pub(crate) fn confirm_commits(&mut self) -> Result<(), StoreError> {
-        let view = self.replica().view();
-        confirm_mirror(self.store(), &view)
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        confirm_mirror(replica.store(), &replica.view(), board_mirror)?;
+        board_mirror.sync_received_data(replica).map_err(|error| {
+            StoreError::OutcomeUnknown(format!("cannot write the second copy to the board mirror: {error}"))
+        })
     }
 
     pub(crate) fn ingest(&mut self, delivery: Delivery) -> Result<(), StoreError> {
@@ -156,6 +160,10 @@ impl Storage {
         let (now, device) = (self.clock.now(), self.config.device);
         match delivery {
             Delivery::Notices(notices) => {
+                if self.is_full() {
+                    self.unsaved_notices
+                        .extend(notices.iter().map(|signed| (signed.notice.clone(), signed.clone())));
+                }
                 crate::restricted::ingest_notices(self.replica(), notices, device, now)
             }
             delivery => self.replica().ingest(delivery, now),

@@ -23,7 +23,7 @@ impl Storage {
     /// Continues what the last run has left unfinished.
     pub(crate) fn resume_upkeep(&mut self) -> Result<(), StoreError> {
         self.complete_mirror()?;
-        self.save_revocations()?;
+        self.save_notices()?;
         self.resume_salvage()
     }
 
@@ -67,7 +67,7 @@ impl Storage {
         self.maintain_board_mirror();
         self.trim_mirror();
         self.complete_mirror()?;
-        self.save_revocations()?;
+        self.save_notices()?;
         if let Err(error) = self.resume_salvage() {
             tracing::warn!(%error, "cannot copy the entries of a damaged store");
         }
@@ -111,7 +111,7 @@ impl Storage {
         if self.is_full() {
             self.restore_reserve();
             self.maintain_board_mirror();
-            self.save_revocations()?;
+            self.save_notices()?;
             return self.flush();
         }
         self.store().run_deferred_checkpoint();
@@ -137,7 +137,9 @@ impl Storage {
             tracing::warn!(%error, "cannot complete the mirror");
         }
         self.maintain_board_mirror();
-        self.sync_board_mirror();
+        if let Err(error) = self.confirm_commits() {
+            tracing::warn!(%error, "cannot sync the mirrors");
+        }
         Ok(())
     }
 
@@ -152,13 +154,14 @@ impl Storage {
     }
 
     pub(super) fn complete_mirror(&mut self) -> Result<(), StoreError> {
-        let view = self.replica().view();
-        complete_mirror(self.store(), &view)
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        complete_mirror(replica.store(), &replica.view(), board_mirror)
     }
 
     pub(super) fn trim_mirror(&mut self) {
-        let view = self.replica().view();
-        if let Err(error) = trim_mirror(self.store(), &view, &self.archived_own_dots) {
+        let archived = self.archived_own_dots.clone();
+        let (replica, board_mirror) = self.borrow_board_mirror();
+        if let Err(error) = trim_mirror(replica.store(), &replica.view(), &archived, board_mirror) {
             tracing::warn!(%error, "cannot trim the mirror");
         }
     }
@@ -177,11 +180,6 @@ impl Storage {
         }
     }
 
-    pub(super) fn sync_board_mirror(&mut self) {
-        let (replica, board_mirror) = self.borrow_board_mirror();
-        board_mirror.sync_received_data(replica);
-    }
-
     pub(super) fn borrow_board_mirror(&mut self) -> (&Replica<DiskStore>, &mut BoardMirror) {
         (self.replica.as_ref().expect("the writer ends when a rebuild fails"), &mut self.board_mirror)
     }
@@ -196,18 +194,25 @@ impl Storage {
         result
     }
 
-    /// Once the disk has space, stores the revocations that failed to be stored, so that sessions pass them on.
-    pub(super) fn save_revocations(&mut self) -> Result<(), StoreError> {
+    /// Once the disk has space, stores the notices that failed to be stored, so that sessions pass them on.
+    pub(super) fn save_notices(&mut self) -> Result<(), StoreError> {
         if self.store().is_full() {
             return Ok(());
         }
-        let (view, mut notices) = (self.replica().view(), read_unsaved_notices(&self.lock.path));
-        notices.retain(|signed| view.notices().all(|stored| stored.notice != signed.notice));
+        let mut notices = std::mem::take(&mut self.unsaved_notices);
+        notices.extend(
+            read_unsaved_notices(&self.lock.path).into_iter().map(|signed| (signed.notice.clone(), signed)),
+        );
+        self.replica().view().notices().for_each(|stored| drop(notices.remove(&stored.notice)));
         if notices.is_empty() {
-            Ok(())
-        } else {
-            self.ingest(Delivery::Notices(notices)).and_then(|()| self.flush())
+            return Ok(());
         }
+        let result =
+            self.ingest(Delivery::Notices(notices.values().cloned().collect())).and_then(|()| self.flush());
+        if result == Err(StoreError::Full) {
+            self.unsaved_notices = notices;
+        }
+        result
     }
 
     pub(super) fn save_peer_names(&mut self) -> Result<(), StoreError> {

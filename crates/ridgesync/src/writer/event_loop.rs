@@ -198,7 +198,7 @@ impl EventLoop {
                 needs_advance: &mut needs_advance,
             })?;
         }
-        self.storage.flush_commits()?;
+        self.storage.flush()?;
         self.needs_advance |= needs_advance;
         Ok(())
     }

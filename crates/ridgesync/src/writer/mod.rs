@@ -8,7 +8,7 @@ use std::sync::{Arc, mpsc};
 
 use parking_lot::Mutex;
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, DeviceId, ReplicaConfig, ReplicaError};
+use ridgesync_core::{Delivery, DeviceId, ReplicaConfig, ReplicaError, SignedNotice};
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
@@ -94,6 +94,14 @@ impl Writer {
             Request::Ingest(IngestJob { units: split_deliveries(deliveries), generation, reply })
         })
         .await
+    }
+
+    /// Ingests `notices` by themselves, after the deliveries around them have failed. Their revocations take effect even if
+    /// this fails too.
+    pub(crate) async fn ingest_notices(&self, notices: Vec<SignedNotice>) {
+        if !notices.is_empty() && self.ingest(vec![Delivery::Notices(notices.clone())], None).await.is_err() {
+            notices.iter().for_each(|signed| self.unsaved_revocations.insert(signed));
+        }
     }
 
     /// Queues `deliveries` like [`Writer::ingest`], without waiting for the result.

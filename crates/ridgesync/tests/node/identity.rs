@@ -128,3 +128,26 @@ fn invalid_requests_name_the_cause_and_enroll_nothing() {
     }
     assert_eq!(list_devices(&fleet).unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn a_start_restores_a_damaged_identity_from_its_copy() {
+    let fleet = crate::support::Fleet::new();
+    fleet.start("a").await.shutdown().await.unwrap();
+    let (directory, path) = (fleet.get_path("a"), fleet.get_path("a/identity.pem"));
+    let (config, intact, expected) =
+        (fleet.configure("a"), fs::read(&path).unwrap(), read_device_info(&directory).unwrap().device);
+    let flip_bit = |index: usize| [&intact[..index], &[intact[index] ^ 1], &intact[index + 1..]].concat();
+    for index in 0..intact.len() {
+        fs::write(&path, flip_bit(index)).unwrap();
+        assert_eq!(read_device_info(&directory).unwrap().device, expected, "index {index}");
+    }
+    // This one is in the private key, which no signature covers.
+    let index = "-----BEGIN PRIVATE KEY-----\n".len() + 40;
+    let mut wrong_key = intact.clone();
+    wrong_key[index] = if intact[index] == b'A' { b'B' } else { b'A' };
+    for damaged in [Some(&wrong_key[..]), Some(&intact[..intact.len() / 2]), None] {
+        damaged.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        ridgesync::Node::start(config.clone()).await.unwrap().shutdown().await.unwrap();
+        assert_eq!(fs::read(&path).unwrap(), intact);
+    }
+}

@@ -55,6 +55,8 @@ pub(crate) enum FreshnessEvent {
         archive: DeviceId,
         wall_s: u64,
     },
+    /// A recovery has found this entry of `meetings`.
+    MeetingRecovered(DeviceId, (u64, bool)),
 }
 
 impl FreshnessEvent {
@@ -69,6 +71,9 @@ impl FreshnessEvent {
                 }
             }
             Self::BundleImported { archive, wall_s } => _ = freshness.record_meeting(archive, true, wall_s),
+            Self::MeetingRecovered(peer, (wall_s, is_archive)) => {
+                freshness.record_meeting(peer, is_archive, wall_s);
+            }
             Self::ArchiveTimeLearned(time, cut) => {
                 freshness.learn_archive_time(time, &cut, state.visibility.cut())
             }

@@ -38,7 +38,7 @@ pub struct Profile {
 }
 
 /// The latest report of a device. The boards of its profile are in the store.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StoredReport {
     pub report: Report,
     /// Of the latest profile that has arrived, which can be older than the report.
@@ -49,7 +49,7 @@ pub(crate) struct StoredReport {
     pub archived_profile_hash: Option<u32>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ProfileSummary {
     pub hash: u32,
     pub name: String,

@@ -3,7 +3,7 @@
 //!
 //! Each flush appends an update. It takes its space before the database commits, and gets its last record afterwards. Received
 //! data is refused if its update does not fit. Any other failure leaves an older state, from which the mirror's entries lead on.
-//! The file is synced before a commit that follows received data is acknowledged.
+//! The file is synced before a commit that follows received data is acknowledged, and before the mirror omits an entry.
 
 mod records;
 
@@ -42,6 +42,10 @@ pub(super) struct BoardMirror {
     full_disk_offset: Option<u64>,
     /// Whether such updates have been removed or have not fit, so that only received data causes an update.
     is_saving_space: bool,
+    /// Whether an update with received data has failed, although the database shows that data.
+    has_failed_update: bool,
+    /// Whether a sync has failed. The pages then count as clean, so only a new file is durable.
+    has_failed_sync: bool,
 }
 
 struct Content {
@@ -92,6 +96,8 @@ impl BoardMirror {
             checked_sizes: None,
             full_disk_offset: None,
             is_saving_space: false,
+            has_failed_update: false,
+            has_failed_sync: false,
         };
         mirror.content = mirror.open_current_content(&replica.view());
         if !replica.store().is_full() {
@@ -119,7 +125,10 @@ impl BoardMirror {
         }
         match self.write_update_start(view.clone(), store) {
             Err(error) if !matches!(error, StoreError::Io(_)) && is_required() => Err(error),
-            result => Ok(result.unwrap_or_default()),
+            result => {
+                self.has_failed_update |= self.content.is_none() && is_required();
+                Ok(result.unwrap_or_default())
+            }
         }
     }
 
@@ -131,6 +140,7 @@ impl BoardMirror {
         }
         let result = content.file.seek(SeekFrom::Start(update.last_record_offset));
         if let Err(error) = result.and_then(|_| content.file.write_all(&update.last_record)) {
+            self.has_failed_update |= update.has_received_data;
             return self.record_failure(convert_io_error(error));
         }
         let is_optional = update.is_disk_full && !update.has_received_data;
@@ -144,13 +154,35 @@ impl BoardMirror {
     }
 
     /// Makes the causal past of the latest commit durable, if need be in a new file. The mirror has the commit itself.
-    pub(super) fn sync_received_data(&mut self, replica: &Replica<DiskStore>) {
-        let Some(content) = self.content.as_mut().filter(|content| content.needs_sync) else { return };
-        content.needs_sync = false;
-        if content.file.sync_data().is_err()
-            && let Err(error) = self.rewrite_file(replica)
+    pub(super) fn sync_received_data(&mut self, replica: &Replica<DiskStore>) -> Result<(), StoreError> {
+        if self.content.as_ref().is_some_and(|content| content.needs_sync) {
+            self.sync_file();
+        }
+        if self.has_failed_update
+            && self.content.as_ref().is_some_and(|content| !replica.view().has_received_since(&content.view))
         {
-            self.record_failure(error);
+            self.has_failed_update = false;
+        }
+        if self.has_failed_sync || self.has_failed_update { self.rewrite_file(replica) } else { Ok(()) }
+    }
+
+    /// Syncs the file, and returns the visible cut that it keeps also on a full disk. `None` if it has no such state.
+    pub(super) fn sync_visible_cut(&mut self, store: &DiskStore) -> Option<DotSet> {
+        self.sync_file();
+        let content = self.content.as_ref().filter(|_| !self.has_failed_sync)?;
+        let Some(offset) = self.full_disk_offset else {
+            return Some(DotSet::clone(content.view.visible_cut()));
+        };
+        let bytes = read_intact_content(&self.path).ok()?;
+        Some(DotSet::clone(decode_view(bytes.get(..offset as usize)?, store.device)?.visible_cut()))
+    }
+
+    fn sync_file(&mut self) {
+        let Some(content) = &mut self.content else { return };
+        content.needs_sync = false;
+        if let Err(error) = content.file.sync_data() {
+            tracing::warn!(%error, "cannot sync the board mirror; writing it anew");
+            (self.has_failed_sync, self.is_rewrite_due) = (true, true);
         }
     }
 
@@ -168,7 +200,8 @@ impl BoardMirror {
         self.append_update(replica);
         self.content = self.content.take().or_else(|| self.open_current_content(&replica.view()));
         let is_usable = |content: &Content| {
-            !content.is_too_long()
+            !self.has_failed_sync
+                && !content.is_too_long()
                 && is_file_at(&content.file, &self.path)
                 && content.file.metadata().is_ok_and(|metadata| metadata.len() == content.length)
                 && content.view.find_mirrored_dots().is_subset(&content.dots)
@@ -330,6 +363,7 @@ impl BoardMirror {
             result => result?,
         };
         (self.content, self.full_disk_offset) = (None, None);
+        (self.has_failed_update, self.has_failed_sync) = (false, false);
         let (file, dots) =
             (open_private_file(&self.path).map_err(convert_io_error)?, view.find_mirrored_dots());
         self.content =
@@ -339,6 +373,7 @@ impl BoardMirror {
 
     fn record_failure(&mut self, error: StoreError) {
         tracing::warn!(%error, "cannot append to the board mirror; writing it anew");
+        self.has_failed_update |= self.content.as_ref().is_some_and(|content| content.needs_sync);
         (self.content, self.is_rewrite_due) = (None, true);
     }
 }

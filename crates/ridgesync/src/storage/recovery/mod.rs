@@ -12,7 +12,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, Replica, ReplicaConfig, Time, View};
+use ridgesync_core::{Delivery, Replica, ReplicaConfig, Time};
 
 pub(super) use self::pending_salvage::PendingSalvage;
 pub(super) use self::rebuild::{rebuild_replica, remove_quarantine};
@@ -148,16 +148,15 @@ fn open_intact(
     store.check_integrity()?;
     let recover = || {
         let recovery = Recovery::begin(store, config, Base::Store, &Rows::new(), now)?;
+        // A rebuild continues from the board mirror, which also keeps the change cursors of received data valid.
         let mirrored_view = read_board_mirror(&lock.path, config.device)?;
-        let view = recovery.replica.view();
-        let is_ahead = |mirrored: View| {
-            mirrored.has_received_since(&view)
-                || !(unread.is_empty() || mirrored.visible_cut().is_subset(view.visible_cut()))
-        };
-        if mirrored_view.is_some_and(is_ahead) {
+        if mirrored_view
+            .as_ref()
+            .is_some_and(|mirrored| mirrored.has_received_since(&recovery.replica.view()))
+        {
             return Err(StoreError::Damaged("the lost commits have shown data that the mirror lacks".into()));
         }
-        recovery.finish()
+        recovery.finish_showing(mirrored_view.as_ref())
     };
     match recover() {
         // Only a rebuild can do without space.

@@ -117,7 +117,7 @@ impl Rebuild<'_> {
     /// Fails with [`StoreError::Full`] if the log lacks data that `view` shows.
     fn recover_from_log(&self, view: &View, damaged_store: &DamagedStore) -> Result<Replica<DiskStore>> {
         let replica = self.copy_all_entries(self.begin_on_disk(Base::Store)?, damaged_store)?;
-        if view.has_received_since(&replica.view()) { Err(StoreError::Full.into()) } else { Ok(replica) }
+        if replica.view().is_behind(view) { Err(StoreError::Full.into()) } else { Ok(replica) }
     }
 
     /// Also returns the records of the entries in `damaged_store` that the device must keep, and that the mirror lacks.

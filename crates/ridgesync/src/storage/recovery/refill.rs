@@ -88,6 +88,11 @@ impl Recovery {
         let mut requests = mirror.requests;
         requests.extend(borrow_rows(salvaged_requests));
         recovery.add_rows(Table::Requests, requests)?;
+        let names =
+            Vec::from_iter(mirror.peer_names.iter().map(|(device, name)| (*device, (*name).to_owned())));
+        names.chunks(ROW_BATCH_COUNT).try_for_each(|names| {
+            commit_change(&mut recovery.replica, |replica| replica.store().save_peer_names(names))
+        })?;
         recovery.add_entries(entries)?;
         recovery.add_entries(read_mirrored_entries(&data_directory))?;
         recovery.commit_batch()?;
@@ -126,7 +131,12 @@ impl Recovery {
         })
     }
 
-    pub(super) fn finish(mut self) -> Result<Replica<DiskStore>, StoreError> {
+    pub(super) fn finish(self) -> Result<Replica<DiskStore>, StoreError> {
+        self.finish_showing(None)
+    }
+
+    /// Fails with [`StoreError::Damaged`], and leaves the recovery unfinished, if the result lacks anything of `shown`.
+    pub(super) fn finish_showing(mut self, shown: Option<&View>) -> Result<Replica<DiskStore>, StoreError> {
         self.commit_batch()?;
         commit_change(&mut self.replica, |replica| {
             if self.is_from_view {
@@ -138,6 +148,11 @@ impl Recovery {
                 .as_ref()
                 .map_or(Ok(()), |omitted| replica.restore_empty_boards(state, omitted))
         })?;
+        if shown.is_some_and(|shown| self.replica.view().is_behind(shown)) {
+            return Err(StoreError::Damaged(
+                "the mirror does not lead to the state of the board mirror".into(),
+            ));
+        }
         self.replica.store().end_recovery();
         Ok(self.replica)
     }

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::varint::Reader;
-use ridgesync_core::{BoardId, Dot, RecoveryRecord, Stamp};
+use ridgesync_core::{BoardId, DeviceId, Dot, RecoveryRecord, Stamp};
 use serde::{Deserialize, Serialize};
 
 use super::bad_sectors::read_intact_pages;
@@ -28,7 +28,7 @@ const RECORD_MARKER: [u8; 4] = *b"\xffRM1";
 const VERIFIED_PART_LENGTH: usize = 64 << 10;
 
 /// One fact in the mirror.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum MirrorRecord<'a> {
     /// A whole entry that this device wrote, or that a rebuild has kept of a damaged store which it had to delete.
     Entry { dot: Dot, stamp: Stamp, body: &'a [u8] },
@@ -42,6 +42,8 @@ pub(crate) enum MirrorRecord<'a> {
     State(RecoveryRecord),
     /// Starts each append. The database had synced this many commits.
     Commit { commit_count: u64 },
+    /// The name of another device.
+    PeerName { device: DeviceId, name: &'a str },
 }
 
 impl MirrorRecord<'_> {

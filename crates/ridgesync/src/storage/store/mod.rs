@@ -305,8 +305,12 @@ impl DiskStore {
         Ok(names)
     }
 
-    /// Stores the names of peers and commits. Nothing may be staged.
+    /// Stores and mirrors the names of peers, and commits. Nothing may be staged.
     pub(super) fn save_peer_names(&self, names: &[(DeviceId, String)]) -> Result<(), StoreError> {
+        for (device, name) in names {
+            MirrorRecord::PeerName { device: *device, name }
+                .encode(&mut self.writer.borrow_mut().staged_mirror_records);
+        }
         self.write_and_commit(|connection, Contents { pair_digest, .. }| {
             names.iter().try_for_each(|(device, name)| {
                 let key = device.0.to_be_bytes();
