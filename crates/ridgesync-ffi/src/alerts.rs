@@ -22,8 +22,10 @@ pub struct AlertInfo {
     pub device_name: String,
     /// The sender's clock, in Unix seconds. It can be wrong.
     pub sent_at_s: u64,
-    /// The names of the devices whose acknowledgements have arrived, sorted.
+    /// The names of the devices whose acknowledgements have arrived and that are not revoked, sorted.
     pub acknowledged_by: Vec<String>,
+    /// The same for the revoked devices. A replacement with such a name may not have seen the alert.
+    pub acknowledged_by_revoked: Vec<String>,
     /// Whether this device has sent it.
     pub is_own: bool,
     /// Whether this device has acknowledged it.
@@ -32,12 +34,14 @@ pub struct AlertInfo {
     pub is_archived: bool,
     /// Whether the sender has been revoked, before or after it sent the alert.
     pub is_sender_revoked: bool,
+    /// Only for a subscription: the device no longer lists the alert, so it cannot be acknowledged.
+    pub is_removed: bool,
 }
 
 #[uniffi::export]
 impl Node {
     /// Sends `text` to the holders of `boards`, before all other data, and returns after it is synced to disk. A repeated
-    /// `request_id` returns the first alert and writes nothing.
+    /// `request_id` writes nothing. It returns the first alert, or fails if that has other `boards` or `text`.
     #[uniffi::method(default(request_id = None))]
     pub fn send_alert(
         &self,
@@ -64,7 +68,7 @@ impl Node {
     }
 }
 
-/// Returns each listed alert once, and again whenever it has changed.
+/// Returns each listed alert once, again whenever it has changed, and with `is_removed` once it is no longer listed.
 #[derive(uniffi::Object)]
 pub struct AlertSubscription {
     subscription: Mutex<ridgesync::AlertSubscription>,
@@ -73,7 +77,7 @@ pub struct AlertSubscription {
 
 #[uniffi::export]
 impl AlertSubscription {
-    /// Waits for the next new or changed alert, and returns null after `timeout_ms`. Fails with `shutting_down` after
+    /// Waits for the next new, changed or removed alert, and returns null after `timeout_ms`. Fails with `shutting_down` after
     /// the node has shut down.
     #[uniffi::method(default(cancellation = None))]
     pub fn wait_for_alert(

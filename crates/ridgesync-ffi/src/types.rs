@@ -183,6 +183,8 @@ pub struct WaitingCounts {
     pub joining_board_count: u64,
     pub needs_snapshots: bool,
     pub unarchived_count: u64,
+    pub unarchived_alert_count: u64,
+    pub unarchived_acknowledgement_count: u64,
     pub undelivered_count: u64,
     pub current_as_of_s: Option<u64>,
 }
@@ -275,6 +277,10 @@ pub struct Status {
     pub unforwarded_count: u64,
     /// This device's transactions that no archive has stored.
     pub unarchived_count: u64,
+    /// Alerts of this device that no archive is known to store.
+    pub unarchived_alert_count: u64,
+    /// Acknowledgements of this device that no archive is known to store.
+    pub unarchived_acknowledgement_count: u64,
     /// Transactions on active boards that are received and not yet shown.
     pub held_back_count: u64,
     /// The whole status, as `GET /v1/status` returns it.
@@ -288,6 +294,8 @@ impl From<NodeStatus> for Status {
             name: status.info.name,
             unforwarded_count: status.replica.unforwarded_count,
             unarchived_count: status.replica.unarchived_count,
+            unarchived_alert_count: status.replica.unarchived_alert_count,
+            unarchived_acknowledgement_count: status.replica.unarchived_acknowledgement_count,
             held_back_count: status.replica.held_back_count,
         }
     }

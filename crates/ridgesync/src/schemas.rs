@@ -171,6 +171,10 @@ pub struct ReplicaStatus {
     unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     unarchived_count: u64,
+    /// Alerts of this device that no archive is known to store.
+    unarchived_alert_count: u64,
+    /// Acknowledgements of this device that no archive is known to store.
+    unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that this tablet stores, and that no archive is known to store.
     undelivered_count: u64,
     /// The Unix time up to which the active boards have everything that an archive had. `null` on an archive.
@@ -218,8 +222,11 @@ pub struct Alert {
     device_name: String,
     /// The sender's clock, in Unix seconds. It can be wrong.
     sent_at_s: u64,
-    /// The names of the devices whose acknowledgements have arrived, sorted.
+    /// The names of the devices whose acknowledgements have arrived and that are not revoked, sorted.
     acknowledged_by: Vec<String>,
+    /// The same for the revoked devices. It is omitted if empty.
+    #[schema(required = false)]
+    acknowledged_by_revoked: Vec<String>,
     /// Whether this device has sent it.
     is_own: bool,
     /// Whether this device has acknowledged it.
@@ -228,4 +235,7 @@ pub struct Alert {
     is_archived: bool,
     /// Whether the sender has been revoked, before or after it sent the alert.
     is_sender_revoked: bool,
+    /// Present only in an event, if the device no longer lists the alert.
+    #[schema(required = false)]
+    is_removed: bool,
 }

@@ -133,6 +133,10 @@ pub struct WaitingCounts {
     pub needs_snapshots: bool,
     /// Transactions of this device that no archive is known to store.
     pub unarchived_count: u64,
+    /// Alerts of this device that no archive is known to store.
+    pub unarchived_alert_count: u64,
+    /// Acknowledgements of this device that no archive is known to store.
+    pub unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that are stored here, and that no archive is known to store.
     pub undelivered_count: u64,
     /// The Unix time up to which the active boards have everything that an archive had.

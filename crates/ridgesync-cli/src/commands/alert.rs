@@ -1,9 +1,9 @@
 //! `ridgesync alert`.
 
-use anyhow::{Result, bail};
-use ridgesync::core::{AlertId, AlertInfo};
+use anyhow::{Result, bail, ensure};
+use ridgesync::core::{AlertError, AlertId, AlertInfo, RequestOutcome};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::AlertsQuery;
+use ridgesync::http::types::{AlertResponse, AlertsQuery};
 use serde_json::json;
 
 use crate::directory::Directory;
@@ -36,7 +36,7 @@ enum AlertCommand {
         /// Only those that this device has neither sent nor acknowledged
         #[arg(long)]
         unacknowledged: bool,
-        /// Keep printing each alert that arrives or changes
+        /// Keep printing each alert that arrives, changes or is removed
         #[arg(long)]
         watch: bool,
         /// With --watch, exit after this many alerts
@@ -54,16 +54,7 @@ enum AlertCommand {
 pub fn run_alert_command(arguments: AlertArguments, client: &Client, output: Output) -> Result<()> {
     match arguments.command {
         AlertCommand::Send { text, boards, request_id } => {
-            let directory = match &boards[..] {
-                [board] => Directory::load_matches(client, board)?,
-                _ => Directory::load(client)?,
-            };
-            let boards =
-                boards.iter().map(|board| directory.resolve_board(board)).collect::<Result<Vec<_>>>()?;
-            let id = client.send_alert(&boards, &text, request_id.as_deref())?;
-            output.print(&json!({ "id": id }), || {
-                format!("Saved alert {id}. `ridgesync alert list` shows who has acknowledged it.")
-            })
+            send_alert(&text, &boards, request_id.as_deref(), client, output)
         }
         AlertCommand::List { unacknowledged, watch, count } => {
             let query = AlertsQuery { unacknowledged, ..AlertsQuery::default() };
@@ -80,6 +71,40 @@ pub fn run_alert_command(arguments: AlertArguments, client: &Client, output: Out
             })
         }
     }
+}
+
+fn send_alert(
+    text: &str,
+    boards: &[String],
+    request_id: Option<&str>,
+    client: &Client,
+    output: Output,
+) -> Result<()> {
+    let sent_id = match request_id.map(|request_id| client.find_request(request_id)).transpose()?.flatten() {
+        Some(RequestOutcome::AlertSent { id }) => Some(id),
+        _ => None,
+    };
+    let directory = match boards {
+        [board] => Directory::load_matches(client, board)?,
+        _ => Directory::load(client)?,
+    };
+    let boards = boards.iter().map(|board| directory.resolve_board(board)).collect::<Result<Vec<_>>>();
+    let boards = match (boards, sent_id) {
+        // A board can have been renamed since the first attempt, so only the text is compared.
+        (Err(error), Some(id)) => {
+            let mut alerts = client.list_alerts(&AlertsQuery::default())?.alerts.into_iter();
+            alerts.find(|alert| alert.id == id).ok_or(error)?.boards
+        }
+        (boards, _) => boards?,
+    };
+    let AlertResponse { id, has_other_content } = client.submit_alert(&boards, text, request_id)?;
+    ensure!(!has_other_content, AlertError::RequestReused(id));
+    output.print(&json!({ "id": id }), || match request_id.filter(|_| sent_id.is_some()) {
+        Some(request_id) => {
+            format!("Alert {id} was already saved with --request-id {request_id:?}. Nothing was written.")
+        }
+        None => format!("Saved alert {id}. `ridgesync alert list` shows who has acknowledged it."),
+    })
 }
 
 fn list_alerts(query: &AlertsQuery, client: &Client, output: Output) -> Result<()> {
@@ -119,11 +144,17 @@ fn format_alert(alert: &AlertInfo, directory: &Directory) -> String {
         boards += &format!(" and {other_count} more");
     }
     let revocation = if alert.is_sender_revoked { " (revoked)" } else { "" };
-    let state = if alert.is_own || alert.is_acknowledged { "" } else { "  NOT ACKNOWLEDGED" };
+    let state = match alert {
+        AlertInfo { is_removed: true, .. } => "  NO LONGER LISTED",
+        AlertInfo { is_own: true, is_archived: false, .. } => "  NOT ON AN ARCHIVE YET",
+        AlertInfo { is_own: false, is_acknowledged: false, .. } => "  NOT ACKNOWLEDGED",
+        _ => "",
+    };
     let (time, sender) = (format_time(alert.sent_at_s), &alert.device_name);
     let mut lines = vec![format!("{}  {time}  from {sender}{revocation} to {boards}{state}", alert.id)];
     lines.extend(alert.text.lines().map(|line| format!("  > {line}")));
-    lines.push(match &alert.acknowledged_by[..] {
+    let revoked_names = alert.acknowledged_by_revoked.iter().map(|name| format!("{name} (revoked)"));
+    lines.push(match &Vec::from_iter(alert.acknowledged_by.iter().cloned().chain(revoked_names))[..] {
         [] => "  No acknowledgement has arrived.".to_owned(),
         names => format!("  Acknowledged by {}", names.join(", ")),
     });

@@ -77,6 +77,13 @@ fn describe_edits(status: &NodeStatus) -> Vec<String> {
             format_subject(forwarded_count)
         ));
     }
+    let alert_counts = [
+        (status.replica.unarchived_alert_count, "alert"),
+        (status.replica.unarchived_acknowledgement_count, "acknowledgement"),
+    ];
+    for (count, noun) in alert_counts.into_iter().filter(|(count, _)| *count > 0) {
+        lines.push(format!("No archive is known to have {} of this device.", format_count(count, noun)));
+    }
     if lines.is_empty() {
         lines.push("None is waiting to reach an archive.".to_owned());
     }

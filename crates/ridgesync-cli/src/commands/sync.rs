@@ -101,6 +101,8 @@ fn describe_waiting(waiting: &WaitingCounts) -> Vec<String> {
             "transaction",
             "not known to be on an archive",
         ),
+        (waiting.unarchived_alert_count, "alert", "not known to be on an archive"),
+        (waiting.unarchived_acknowledgement_count, "acknowledgement", "not known to be on an archive"),
     ];
     let counts = counts.into_iter().filter(|(count, ..)| *count > 0);
     let lines =

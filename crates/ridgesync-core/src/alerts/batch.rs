@@ -24,6 +24,9 @@ const THREAD_LENGTH: usize = 14;
 const CONTENT_LENGTH: usize = 16;
 const BOARD_RANGE_LENGTH: usize = 6;
 
+/// A sender's clock counts as fast if it is this far ahead of the receiver's.
+const MAX_CLOCK_LEAD_S: u64 = 60;
+
 /// Identifies a record on every device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum RecordKey {
@@ -84,6 +87,15 @@ impl AlertBatch {
         sent.filter_map(|part| Some((part.id, part.alert.as_ref()?.0.request_hash?)))
     }
 
+    /// The alerts whose `sent_at_s` is later than their age allows at `wall_s`.
+    pub fn list_postdated(&self, wall_s: u64) -> Vec<AlertId> {
+        let is_postdated = |part: &&ThreadPart| {
+            let latest_s = wall_s.saturating_add(MAX_CLOCK_LEAD_S).saturating_sub(part.age_s.into());
+            part.alert.as_ref().is_some_and(|(content, _)| content.sent_at_s > latest_s)
+        };
+        self.threads.iter().filter(is_postdated).map(|part| part.id).collect()
+    }
+
     pub fn list_named_devices(&self) -> impl Iterator<Item = DeviceId> + '_ {
         self.names.keys().copied()
     }
@@ -139,6 +151,7 @@ impl AlertBatch {
                     content.boards.len(),
                     MAX_ALERT_BOARD_COUNT,
                 )?;
+                content.order.check_limits()?;
             }
         }
         let name_length = batch.names.values().map(|name| name.len()).max().unwrap_or(0);
@@ -179,8 +192,10 @@ impl<'a> BatchBuilder<'a> {
             self.length += 1;
         } else if let Some(content) = thread.content() {
             part.alert = Some((content.clone(), record.archive));
-            self.length +=
-                CONTENT_LENGTH + content.text.len() + BOARD_RANGE_LENGTH * content.boards.ranges().len();
+            self.length += CONTENT_LENGTH
+                + content.order.estimate_length()
+                + content.text.len()
+                + BOARD_RANGE_LENGTH * content.boards.ranges().len();
         }
         let author = record.acknowledger.unwrap_or(id.sender());
         if let Some(name) = self.log.get_name(author).filter(|_| !(self.is_named)(author))

@@ -8,6 +8,12 @@ use crate::{DeviceId, Scope};
 /// A thread is removed at this age.
 pub(crate) const LIFETIME_S: u32 = 30 * 86_400;
 
+/// A log has room for this many records for each thread.
+const RECORDS_PER_THREAD: usize = 64;
+
+/// An archive has room for this many times a tablet's threads.
+const ARCHIVE_FACTOR: usize = 16;
+
 /// The most threads, and the most records in all of them.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Capacity {
@@ -16,8 +22,60 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub const TABLET: Self = Self { thread_count: 4_096, record_count: 1 << 18 };
-    pub const ARCHIVE: Self = Self { thread_count: 65_536, record_count: 1 << 22 };
+    pub fn new(tablet_thread_count: usize, is_archive: bool) -> Self {
+        let thread_count = tablet_thread_count * if is_archive { ARCHIVE_FACTOR } else { 1 };
+        Self { thread_count, record_count: thread_count * RECORDS_PER_THREAD }
+    }
+}
+
+/// The device whose log is evicted from.
+pub(crate) struct Holder {
+    pub device: DeviceId,
+    pub is_archive: bool,
+    /// The boards whose alerts it needs, also for other devices.
+    pub own_scope: Scope,
+    /// Those of `own_scope` whose alerts its users see.
+    pub listed_scope: Scope,
+}
+
+/// What a thread means to its holder, in the order of eviction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Class {
+    Relayed {
+        is_unarchived: bool,
+    },
+    /// It is in the own scope and not listed, as on a gateway.
+    Cached {
+        is_unarchived: bool,
+    },
+    /// The user has sent or acknowledged it.
+    Seen,
+    /// No archive has this device's acknowledgement.
+    OwnUnarchivedAck,
+    /// The user has yet to acknowledge it. On an archive, any holder's user may have.
+    Unacknowledged,
+    /// It is never evicted. `MAX_UNARCHIVED_COUNT` bounds these.
+    OwnUnarchivedAlert,
+}
+
+impl Holder {
+    fn classify_thread(&self, thread: &Thread) -> Class {
+        let is_unarchived = thread.list_records(0).iter().any(|record| record.archive.is_none());
+        let (is_own, ack) = (thread.id().sender() == self.device, thread.find_record(Some(self.device)));
+        if self.is_archive {
+            Class::Unacknowledged
+        } else if is_own && thread.find_record(None).is_some_and(|alert| alert.archive.is_none()) {
+            Class::OwnUnarchivedAlert
+        } else if ack.is_some_and(|ack| ack.archive.is_none()) {
+            Class::OwnUnarchivedAck
+        } else if is_own || thread.is_in_scope(&self.listed_scope) {
+            if is_own || ack.is_some() { Class::Seen } else { Class::Unacknowledged }
+        } else if thread.is_in_scope(&self.own_scope) {
+            Class::Cached { is_unarchived }
+        } else {
+            Class::Relayed { is_unarchived }
+        }
+    }
 }
 
 impl AlertLog {
@@ -34,44 +92,35 @@ impl AlertLog {
         self.count_threads() > capacity.thread_count || self.count_records() > capacity.record_count
     }
 
-    /// The threads without which the log has a sixteenth of `capacity` free.
+    /// The threads without which the log is within `capacity`, each with whether it gets a tombstone.
     ///
-    /// Those that `device` only relays go before those on `own_scope`, and archived ones before the others. Among equals,
-    /// the sender with the most threads loses its oldest, so one sender cannot displace the alerts of the others.
-    pub fn list_excess(
-        &self,
-        capacity: Capacity,
-        device: DeviceId,
-        own_scope: &Scope,
-    ) -> Vec<(AlertId, bool)> {
+    /// A class loses threads only if the log exceeds `capacity` without the lower ones, and then until a sixteenth is free.
+    /// Within a class, the sender with the most threads loses its oldest, so one sender cannot displace the alerts of the others.
+    pub fn list_excess(&self, capacity: Capacity, holder: &Holder) -> Vec<(AlertId, bool)> {
         let mut threads = Vec::from_iter(self.list_threads(0));
         threads.sort_by_key(|thread| std::cmp::Reverse(thread.get_recency()));
-        let mut younger_counts = BTreeMap::<(DeviceId, bool), usize>::new();
-        let mut ranked: Vec<_> = (threads.into_iter())
-            .map(|thread| {
-                let (sender, records) = (thread.id().sender(), thread.list_records(0));
-                let is_listed = sender == device || thread.is_in_scope(own_scope);
-                let mut unarchived = records.iter().filter(|record| record.archive.is_none());
-                let is_unarchived = unarchived.clone().next().is_some();
-                let is_last_copy = unarchived.any(|record| record.acknowledger.unwrap_or(sender) == device);
-                let younger_count = younger_counts.entry((sender, is_listed)).or_default();
-                *younger_count += 1;
-                let rank = (is_listed, is_last_copy, is_unarchived && !is_listed);
-                (rank, std::cmp::Reverse(*younger_count), thread.get_recency(), thread.id(), records.len())
-            })
-            .collect();
-        ranked.sort_unstable();
+        let mut younger_counts = BTreeMap::<(DeviceId, Class), usize>::new();
+        let mut ranked = Vec::from_iter(threads.into_iter().map(|thread| {
+            let class = holder.classify_thread(thread);
+            let younger_count = younger_counts.entry((thread.id().sender(), class)).or_default();
+            *younger_count += 1;
+            ((class, std::cmp::Reverse(*younger_count), thread.get_recency(), thread.id()), thread)
+        }));
+        ranked.sort_unstable_by_key(|(rank, _)| *rank);
         let (mut thread_count, mut record_count, mut excess) =
             (self.count_threads(), self.count_records(), Vec::new());
-        for ((is_listed, ..), _, _, id, length) in ranked {
-            if thread_count <= capacity.thread_count * 15 / 16
-                && record_count <= capacity.record_count * 15 / 16
+        let mut last_class = None;
+        for ((class, .., id), thread) in ranked {
+            let sixteenths = if last_class.replace(class) == Some(class) { 15 } else { 16 };
+            if class == Class::OwnUnarchivedAlert
+                || thread_count <= capacity.thread_count * sixteenths / 16
+                    && record_count <= capacity.record_count * sixteenths / 16
             {
                 break;
             }
-            (thread_count, record_count) = (thread_count - 1, record_count - length);
-            // A relayed thread must be able to return after a join.
-            excess.push((id, is_listed));
+            (thread_count, record_count) = (thread_count - 1, record_count - thread.list_records(0).len());
+            // Without a tombstone, the own tier of each peer would bring it back.
+            excess.push((id, id.sender() == holder.device || thread.is_in_scope(&holder.own_scope)));
         }
         excess
     }

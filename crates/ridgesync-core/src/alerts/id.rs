@@ -5,8 +5,10 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::DeviceId;
+use crate::items::select_repeated_part;
 use crate::types::ids::{ParseIdError, serialize_as_text};
+use crate::types::serialization::compute_hash;
+use crate::{BoardSet, DeviceId};
 
 /// The sender of an alert, and 48 bits that are random or the hash of its request. So a restored disk reuses no id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +23,11 @@ impl AlertId {
     pub(crate) fn new(sender: DeviceId, nonce: u64) -> Self {
         let [_, _, nonce @ ..] = nonce.to_be_bytes();
         Self { sender, nonce }
+    }
+
+    /// A retry on a restored disk gets the first id, also if the first alert has not returned yet.
+    pub(crate) fn from_request(sender: DeviceId, request_id: &str, boards: &BoardSet, text: &str) -> Self {
+        Self::new(sender, compute_hash(&(request_id, boards, select_repeated_part(text.as_bytes()))))
     }
 
     /// The device that has sent the alert.

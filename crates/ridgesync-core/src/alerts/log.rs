@@ -45,6 +45,9 @@ pub(crate) struct Thread {
     origin_s: i64,
     /// Ascending by position, and not empty.
     records: Vec<Record>,
+    /// Whether the alert has arrived before its `sent_at_s`, by this device's clock.
+    #[serde(deserialize_with = "read_added_field")]
+    is_postdated: bool,
 }
 
 /// Cloning is O(1).
@@ -57,6 +60,12 @@ pub(crate) struct AlertLog {
     names: OrdMap<DeviceId, Arc<str>>,
     /// The threads that must not return, each with the time of its removal.
     tombstones: OrdMap<AlertId, u64>,
+    /// The boards of those of `tombstones` that were evicted. They may return after a join.
+    #[serde(deserialize_with = "read_added_field")]
+    evicted_threads: OrdMap<AlertId, BoardSet>,
+    /// The threads that were evicted before their alerts arrived, each with the time of its removal.
+    #[serde(deserialize_with = "read_added_field")]
+    evicted_acks: OrdMap<AlertId, u64>,
     /// The number of removals of a thread that may return, and for each of their boards the number of the latest.
     #[serde(deserialize_with = "read_added_field")]
     eviction_count: u32,
@@ -90,6 +99,13 @@ pub(crate) enum AlertChange {
     Sent(AlertBatch),
     /// Each thread, and whether it gets a tombstone.
     Removed(Vec<(AlertId, bool)>),
+    /// The threads whose records get new positions, and those that lose their tombstones.
+    ScopeExtended {
+        renumbered: Vec<AlertId>,
+        readmitted: Vec<AlertId>,
+    },
+    /// See [`Thread::is_postdated`].
+    Postdated(Vec<AlertId>),
 }
 
 impl Thread {
@@ -99,6 +115,10 @@ impl Thread {
 
     pub fn content(&self) -> Option<&Arc<Content>> {
         self.content.as_ref()
+    }
+
+    pub fn is_postdated(&self) -> bool {
+        self.is_postdated
     }
 
     /// The records after `position`, ascending.
@@ -130,8 +150,8 @@ impl Thread {
     }
 
     /// Greater for a thread that is younger.
-    pub fn get_recency(&self) -> (i64, u64) {
-        (self.origin_s, self.content.as_ref().map_or(0, |content| content.get_rank()))
+    pub fn get_recency(&self) -> (i64, (u64, u32)) {
+        (self.origin_s, self.content.as_ref().map_or((0, 0), |content| content.get_tick()))
     }
 
     /// For the author of each acknowledgement, and `None` for the alert, the archive that stores the record.
@@ -190,6 +210,18 @@ impl AlertLog {
     pub fn collect_evicted_boards(&self, eviction_count: u32) -> BoardSet {
         let boards = self.evicted_boards.iter().filter(|(_, number)| **number > eviction_count);
         boards.map(|(board, _)| *board).collect()
+    }
+
+    /// The threads on `scope` that were evicted with a tombstone.
+    pub fn list_evicted(&self, scope: &Scope) -> Vec<AlertId> {
+        let threads = self.evicted_threads.iter().filter(|(_, boards)| !scope.select(boards).is_empty());
+        threads.map(|(id, _)| *id).collect()
+    }
+
+    /// Whether the log would accept the alert `id`.
+    pub fn lacks_alert(&self, id: AlertId) -> bool {
+        self.get_thread(id).is_none_or(|thread| thread.content.is_none())
+            && !self.tombstones.contains_key(&id)
     }
 
     /// A lower bound on the time since the alert was sent.
@@ -252,19 +284,27 @@ impl AlertLog {
                 self.burst_restored_s = self.burst_restored_s.max(clock_s) + SEND_INTERVAL_S;
                 self.merge_batch(batch, run);
             }
-            AlertChange::Removed(ids) => {
-                let evicted_ids = ids.iter().filter(|(_, has_tombstone)| !has_tombstone);
-                evicted_ids.for_each(|(id, _)| self.record_eviction(*id));
-                self.remove_threads(ids);
+            AlertChange::Removed(ids) => self.remove_threads(ids),
+            AlertChange::ScopeExtended { renumbered, readmitted } => {
+                for id in renumbered {
+                    self.remove_thread(id).into_iter().for_each(|thread| self.insert_thread(thread, 0, run));
+                }
+                for id in readmitted {
+                    self.tombstones.remove(&id);
+                    self.evicted_threads.remove(&id).iter().for_each(|boards| self.record_eviction(boards));
+                }
+            }
+            AlertChange::Postdated(ids) => {
+                for position in ids.iter().filter_map(|id| self.last_positions.get(id)) {
+                    Arc::make_mut(&mut self.threads[position]).is_postdated = true;
+                }
             }
         }
     }
 
-    fn record_eviction(&mut self, id: AlertId) {
-        if let Some(content) = self.get_thread(id).and_then(|thread| thread.content.clone()) {
-            self.eviction_count += 1;
-            self.evicted_boards.extend(content.boards.iter().map(|board| (board, self.eviction_count)));
-        }
+    fn record_eviction(&mut self, boards: &BoardSet) {
+        self.eviction_count += 1;
+        self.evicted_boards.extend(boards.iter().map(|board| (board, self.eviction_count)));
     }
 
     fn merge_batch(&mut self, batch: AlertBatch, run: [u8; 4]) {
@@ -274,8 +314,13 @@ impl AlertLog {
 
     fn merge_part(&mut self, ThreadPart { id, age_s, alert, mut acks }: ThreadPart, run: [u8; 4]) {
         let origin_s = self.clock_s as i64 - i64::from(age_s);
-        let mut thread =
-            self.remove_thread(id).unwrap_or(Thread { id, content: None, origin_s, records: Vec::new() });
+        let mut thread = self.remove_thread(id).unwrap_or(Thread {
+            id,
+            content: None,
+            origin_s,
+            records: Vec::new(),
+            is_postdated: false,
+        });
         thread.origin_s = thread.origin_s.min(origin_s);
         acks.sort_unstable();
         acks.dedup_by_key(|(device, _)| *device);
@@ -287,6 +332,9 @@ impl AlertLog {
         let unchanged_count =
             if alert.is_some() && thread.content.is_none() { 0 } else { thread.records.len() };
         if let Some((content, archive)) = alert {
+            if self.evicted_acks.remove(&id).is_some() {
+                self.record_eviction(&content.boards);
+            }
             thread.records.insert(unchanged_count, Record { position: 0, acknowledger: None, archive });
             thread.content = Some(content);
         }
@@ -323,13 +371,30 @@ impl AlertLog {
 
     fn remove_threads(&mut self, ids: Vec<(AlertId, bool)>) {
         for (id, has_tombstone) in ids {
-            self.remove_thread(id);
+            let evicted = self.remove_thread(id).filter(|thread| self.get_age_s(thread) < LIFETIME_S);
+            match (evicted.map(|thread| thread.content), has_tombstone) {
+                (Some(Some(content)), true) => _ = self.evicted_threads.insert(id, content.boards.clone()),
+                (Some(Some(content)), false) => self.record_eviction(&content.boards),
+                (Some(None), false) => _ = self.evicted_acks.insert(id, self.clock_s),
+                _ => {}
+            }
             self.tombstones.extend(has_tombstone.then_some((id, self.clock_s)));
         }
-        if self.tombstones.len() > MAX_TOMBSTONE_COUNT {
-            let mut tombstones = Vec::from_iter(std::mem::take(&mut self.tombstones));
-            tombstones.sort_by_key(|(_, removed_s)| std::cmp::Reverse(*removed_s));
-            self.tombstones = tombstones.into_iter().take(MAX_TOMBSTONE_COUNT * 15 / 16).collect();
+        remove_oldest_ids(&mut self.evicted_acks);
+        for id in remove_oldest_ids(&mut self.tombstones) {
+            self.evicted_threads.remove(&id);
         }
     }
+}
+
+/// Keeps `removal_times` within [`MAX_TOMBSTONE_COUNT`], and returns the ids that it has dropped.
+fn remove_oldest_ids(removal_times: &mut OrdMap<AlertId, u64>) -> Vec<AlertId> {
+    if removal_times.len() <= MAX_TOMBSTONE_COUNT {
+        return Vec::new();
+    }
+    let mut kept = Vec::from_iter(std::mem::take(removal_times));
+    kept.sort_by_key(|(_, removed_s)| std::cmp::Reverse(*removed_s));
+    let dropped = kept.split_off(MAX_TOMBSTONE_COUNT * 15 / 16);
+    *removal_times = kept.into_iter().collect();
+    dropped.into_iter().map(|(id, _)| id).collect()
 }

@@ -7,6 +7,7 @@ mod batch;
 mod eviction;
 mod id;
 mod log;
+mod order;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -16,11 +17,13 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::batch::{AlertBatch, BatchBuilder, RecordKey};
-pub(crate) use self::eviction::{Capacity, LIFETIME_S};
+pub(crate) use self::eviction::{Capacity, Holder, LIFETIME_S};
 pub use self::id::AlertId;
 pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Record, Thread};
+pub(crate) use self::order::{Order, RankScope};
 pub use self::recovery::MirroredAlerts;
 use crate::BoardSet;
+use crate::types::serialization::compute_hash;
 
 /// The longest text of an alert, in bytes.
 pub const MAX_ALERT_TEXT_LENGTH: usize = 1_024;
@@ -39,20 +42,18 @@ pub(crate) const MAX_UNARCHIVED_COUNT: usize = 2_048;
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Content {
     pub sent_at_s: u64,
-    /// Added to `sent_at_s`, it orders the alert after all that its sender has listed.
-    pub rank_offset: u64,
+    pub order: Order,
     pub request_hash: Option<u64>,
     pub boards: BoardSet,
     pub text: Arc<str>,
 }
 
 impl Content {
-    pub fn get_rank(&self) -> u64 {
-        self.sent_at_s.saturating_add(self.rank_offset)
-    }
-
     fn get_version(&self) -> (u64, u64) {
-        (self.sent_at_s, self.rank_offset)
+        (
+            self.sent_at_s,
+            if self.has_bounds() { compute_hash(&self.order) } else { self.order.counter.into() },
+        )
     }
 }
 
@@ -75,6 +76,11 @@ pub enum AlertError {
         /// The time until the next alert is accepted.
         retry_after_s: u64,
     },
+    /// A repeated `request_id` differs from the first.
+    #[error(
+        "request_id has already sent alert {0}, with other boards or another text: nothing was sent, so use a new request_id"
+    )]
+    RequestReused(AlertId),
     /// No peer would accept a session with the device.
     #[error("this device is revoked, so no alert can leave it")]
     DeviceRevoked,
@@ -86,6 +92,7 @@ impl AlertError {
         match self {
             Self::NotFound(_) => "not_found",
             Self::RateExceeded { .. } => "limit_exceeded",
+            Self::RequestReused(_) => "invalid_request",
             Self::DeviceRevoked => "device_revoked",
         }
     }

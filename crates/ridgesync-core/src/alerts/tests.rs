@@ -8,8 +8,13 @@ const OWN_DEVICE: DeviceId = DeviceId(0);
 
 fn create_alert(sender: u32, nonce: u64, board: u64) -> (AlertId, AlertBatch) {
     let (id, boards) = (AlertId::new(DeviceId(sender), nonce), [BoardId(board)].into_iter().collect());
-    let content =
-        Content { sent_at_s: nonce, rank_offset: 0, request_hash: None, boards, text: "text".into() };
+    let content = Content {
+        sent_at_s: nonce,
+        order: Order::default(),
+        request_hash: None,
+        boards,
+        text: "text".into(),
+    };
     (id, AlertBatch::from_alert(id, content, "sender"))
 }
 
@@ -49,30 +54,59 @@ fn an_acknowledgement_that_precedes_its_alert_gets_a_later_position() {
 }
 
 #[test]
-fn eviction_takes_relayed_threads_first_and_the_last_copies_last() {
+fn eviction_takes_relayed_threads_first_and_unacknowledged_ones_last() {
+    const ARCHIVE: DeviceId = DeviceId(9);
     let mut log = AlertLog::default();
-    // In the order of eviction: sender, board, and whether an archive has it.
-    let threads = [(1, 2, true), (1, 2, false), (1, 1, true), (0, 2, false)];
+    // In the order of eviction: sender, board, whether an archive has the alert, and whether one has the own acknowledgement.
+    let threads = [
+        (1, 3, true, None),
+        (1, 3, false, None),
+        (1, 2, true, None),
+        (1, 2, false, None),
+        (1, 1, true, Some(true)),
+        (1, 1, true, Some(false)),
+        (1, 1, true, None),
+        (0, 3, false, None),
+    ];
     let mut expected = Vec::new();
-    for (index, (sender, board, is_archived)) in threads.into_iter().enumerate().rev() {
+    // Each class has an older thread than those before it.
+    for (index, (sender, board, is_archived, ack)) in threads.into_iter().enumerate().rev() {
         let (id, alert) = create_alert(sender, index as u64, board);
-        merge_batch(
-            &mut log,
-            if is_archived { alert.mark_archived(DeviceId(9)) } else { alert },
-            1,
-            9 - index as u64,
-        );
+        let ack = ack.map(|is_archived| (AlertBatch::from_ack(id, OWN_DEVICE, "crew"), is_archived));
+        for (batch, is_archived) in [(alert, is_archived)].into_iter().chain(ack) {
+            merge_batch(
+                &mut log,
+                if is_archived { batch.mark_archived(ARCHIVE) } else { batch },
+                1,
+                9 - index as u64,
+            );
+        }
         expected.insert(0, (id, index >= 2));
     }
-    let own_scope = Scope::Only([BoardId(1)].into_iter().collect());
-    assert_eq!(
-        log.list_excess(Capacity { thread_count: 0, record_count: 99 }, OWN_DEVICE, &own_scope),
-        expected
-    );
-    assert_eq!(
-        log.list_excess(Capacity { thread_count: 99, record_count: 3 }, OWN_DEVICE, &own_scope),
-        expected[..2]
-    );
+    let create_scope = |boards: &[u64]| Scope::Only(boards.iter().copied().map(BoardId).collect());
+    let (own_scope, listed_scope) = (create_scope(&[1, 2]), create_scope(&[1]));
+    let holder = Holder { device: OWN_DEVICE, is_archive: false, own_scope, listed_scope };
+    for thread_count in 0..8 {
+        let excess = log.list_excess(Capacity { thread_count, record_count: 99 }, &holder);
+        assert_eq!(excess, expected[..8 - thread_count.max(1)], "thread_count {thread_count}");
+    }
+    assert_eq!(log.list_excess(Capacity { thread_count: 99, record_count: 5 }, &holder), expected[..5]);
+}
+
+#[test]
+fn the_rank_offset_of_release_0_6_keeps_its_meaning() {
+    let boards = BoardSet::from_iter([BoardId(1)]);
+    let decode = |(sent_at_s, rank_offset): (u64, u64)| {
+        let bytes = postcard::to_stdvec(&rank_offset).unwrap();
+        let order: Order = postcard::from_bytes(&bytes).unwrap();
+        assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&order).unwrap()), Ok(order.clone()));
+        Content { sent_at_s, order, request_hash: None, boards: boards.clone(), text: "text".into() }
+    };
+    let mut contents = Vec::from([(100, 0), (100, 1), (102, 0), (5, 98), (104, 0), (100, 900)].map(decode));
+    let order = Order::follow_alerts(&Vec::from_iter(&contents), 101, &boards);
+    contents.push(Content { order, ..decode((101, 0)) });
+    let scope = RankScope::new(Scope::Only(boards.clone()), BoardSet::default());
+    assert!(contents.is_sorted_by(|left, right| left.compute_rank(&scope) < right.compute_rank(&scope)));
 }
 
 #[test]
@@ -108,8 +142,13 @@ fn the_second_copy_returns_what_no_peer_may_have_and_no_expired_alert() {
 fn a_batch_above_a_limit_is_refused() {
     let (id, mut batch) = create_alert(1, 1, 1);
     let text = "x".repeat(MAX_ALERT_TEXT_LENGTH + 1).into();
-    let content =
-        Content { sent_at_s: 0, rank_offset: 0, request_hash: None, boards: BoardSet::default(), text };
+    let content = Content {
+        sent_at_s: 0,
+        order: Order::default(),
+        request_hash: None,
+        boards: BoardSet::default(),
+        text,
+    };
     assert!(AlertBatch::decode(&batch.encode()).is_ok());
     batch.threads.push(ThreadPart { id, age_s: 0, alert: Some((content.into(), None)), acks: Vec::new() });
     assert!(AlertBatch::decode(&batch.encode()).is_err());

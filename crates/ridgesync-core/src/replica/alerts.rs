@@ -4,12 +4,11 @@ use super::requests::index_request;
 use super::staging::Staging;
 use super::{Replica, RequestOutcome};
 use crate::alerts::{
-    AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, Capacity, Content, MAX_UNARCHIVED_COUNT,
-    Thread,
+    AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, Capacity, Content, Holder,
+    MAX_UNARCHIVED_COUNT, Order, Thread,
 };
 use crate::entry::RequestHash;
 use crate::error::check_limit;
-use crate::items::select_repeated_part;
 use crate::store::{Store, StoreError};
 use crate::types::serialization::compute_hash;
 use crate::{
@@ -47,10 +46,10 @@ impl<S: Store> Replica<S> {
         }
         let (device, request_hash) =
             (self.staging.state.device(), request_id.map(|id| RequestHash::new(id).0));
-        // A retry on a restored disk gets the first id, also if the first alert has not returned yet.
-        let nonce = request_id
-            .map(|request_id| compute_hash(&(request_id, &boards, select_repeated_part(text.as_bytes()))));
-        let id = AlertId::new(device, nonce.unwrap_or_else(|| self.staging.author.draw_random()));
+        let id = match request_id {
+            Some(request_id) => AlertId::from_request(device, request_id, &boards, text),
+            None => AlertId::new(device, self.staging.author.draw_random()),
+        };
         let (state, log, scope) =
             (&self.staging.state, self.staging.state.alerts(), self.staging.state.get_listed_alert_scope());
         for board in
@@ -69,19 +68,14 @@ impl<S: Store> Replica<S> {
             unarchived_count,
             MAX_UNARCHIVED_COUNT,
         )?;
-        let mut latest_rank = 0;
-        for thread in log.list_threads(0).rev() {
-            let rank = thread.content().map_or(0, |content| content.get_rank());
-            if rank > latest_rank && state.is_alert_listed(thread, &scope) {
-                latest_rank = rank;
-            }
-        }
+        let listed = log.list_threads(0).filter(|thread| state.is_alert_listed(thread, &scope));
+        let listed = Vec::from_iter(listed.filter_map(|thread| Some(&**thread.content()?)));
+        let order = Order::follow_alerts(&listed, now.wall_s, &boards);
         let clock_s = self.staging.state.read_alert_clock(now);
         if let retry_after_s @ 1.. = self.staging.state.alerts().get_send_delay_s(clock_s) {
             return Err(AlertError::RateExceeded { retry_after_s }.into());
         }
-        let rank_offset = latest_rank.saturating_add(1).saturating_sub(now.wall_s);
-        let content = Content { sent_at_s: now.wall_s, rank_offset, request_hash, boards, text: text.into() };
+        let content = Content { sent_at_s: now.wall_s, order, request_hash, boards, text: text.into() };
         let batch = AlertBatch::from_alert(id, content, device_name);
         self.run_staged(|staging, _| merge_alerts(staging, batch, AlertChange::Sent, now))?;
         Ok(id)
@@ -114,8 +108,9 @@ pub fn ingest_alerts(
     merge_alerts(staging, batch, AlertChange::Merged, now)
 }
 
-/// Removes the threads whose lifetime has ended.
+/// Removes the threads whose lifetime has ended, and those that a recovery has returned beyond the capacity.
 pub fn expire_alerts(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
+    evict_alerts(staging)?;
     let (clock_s, log) = (staging.state.read_alert_clock(now), staging.state.alerts());
     if log.is_empty() || clock_s < log.clock_s() + staging.state.settings().tuning.alerts.clock_interval_s {
         return Ok(());
@@ -123,7 +118,37 @@ pub fn expire_alerts(staging: &mut Staging<impl Store>, now: Time) -> Result<(),
     change_alerts(staging, AlertChange::Removed(log.list_expired(clock_s)), clock_s)
 }
 
-/// Stages what the log lacks of its second copy.
+/// Follows the boards that the staged changes have added to the alert scopes. An archive's position in this log has passed the
+/// archived threads that were outside the own scope, so those get new positions. Evicted threads of a newly listed board may return.
+pub fn follow_alert_scopes(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let (state, flushed, log) = (&staging.state, staging.flushed(), staging.state.alerts());
+    if state.role().is_archive()
+        || log.get_end().position == 0
+        || [state.active(), state.joining(), state.hidden()]
+            == [flushed.active(), flushed.joining(), flushed.hidden()]
+    {
+        return Ok(());
+    }
+    let (scope, earlier_scope) = (state.get_own_alert_scope(), flushed.get_own_alert_scope());
+    let added_scope = scope.difference(&earlier_scope);
+    let was_withheld = |thread: &&Thread| {
+        thread.is_in_scope(&added_scope)
+            && !thread.is_in_scope(&earlier_scope)
+            && thread.id().sender() != state.device()
+            && thread.list_records(0).iter().any(|record| record.archive.is_some())
+    };
+    let renumbered = Vec::from_iter(log.list_threads(0).filter(was_withheld).map(Thread::id));
+    let joined_scope = state.get_listed_alert_scope().difference(&flushed.get_listed_alert_scope());
+    let readmitted = log.list_evicted(&added_scope.union(&joined_scope));
+    if renumbered.is_empty() && readmitted.is_empty() {
+        return Ok(());
+    }
+    let clock_s = log.clock_s();
+    change_alerts(staging, AlertChange::ScopeExtended { renumbered, readmitted }, clock_s)
+}
+
+/// Stages what the log lacks of its second copy. That has the evicted threads too, but only maintenance evicts them again,
+/// since the recovery has yet to restore the replica set.
 pub fn recover_alerts(
     staging: &mut Staging<impl Store>,
     copy: &AlertLog,
@@ -133,10 +158,20 @@ pub fn recover_alerts(
         change_alerts(staging, AlertChange::None, copy.clock_s())?;
     }
     let batches = copy.list_recovered_batches(staging.state.alerts());
-    batches.into_iter().try_for_each(|batch| merge_alerts(staging, batch, AlertChange::Merged, now))
+    batches.into_iter().try_for_each(|batch| insert_alerts(staging, batch, AlertChange::Merged, now))
 }
 
 fn merge_alerts(
+    staging: &mut Staging<impl Store>,
+    batch: AlertBatch,
+    create_change: fn(AlertBatch) -> AlertChange,
+    now: Time,
+) -> Result<(), StoreError> {
+    insert_alerts(staging, batch, create_change, now)?;
+    evict_alerts(staging)
+}
+
+fn insert_alerts(
     staging: &mut Staging<impl Store>,
     batch: AlertBatch,
     create_change: fn(AlertBatch) -> AlertChange,
@@ -153,14 +188,27 @@ fn merge_alerts(
         index_request(staging, RequestHash(hash), RequestOutcome::AlertSent { id })?;
     }
     let clock_s = staging.state.read_alert_clock(now);
+    let postdated = news.list_postdated(now.wall_s);
     change_alerts(staging, create_change(news), clock_s)?;
-    let (log, capacity) =
-        (staging.state.alerts(), if is_archive { Capacity::ARCHIVE } else { Capacity::TABLET });
+    if postdated.is_empty() {
+        Ok(())
+    } else {
+        change_alerts(staging, AlertChange::Postdated(postdated), clock_s)
+    }
+}
+
+fn evict_alerts(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let (state, log, is_archive) =
+        (&staging.state, staging.state.alerts(), staging.state.role().is_archive());
+    let capacity = Capacity::new(state.settings().tuning.max_alert_count, is_archive);
     if !log.exceeds_capacity(capacity) {
         return Ok(());
     }
-    let excess = log.list_excess(capacity, device, &staging.state.get_own_alert_scope());
-    change_alerts(staging, AlertChange::Removed(excess), clock_s)
+    let (own_scope, listed_scope) = (state.get_own_alert_scope(), state.get_listed_alert_scope());
+    let excess =
+        log.list_excess(capacity, &Holder { device: state.device(), is_archive, own_scope, listed_scope });
+    let clock_s = log.clock_s();
+    if excess.is_empty() { Ok(()) } else { change_alerts(staging, AlertChange::Removed(excess), clock_s) }
 }
 
 fn change_alerts(

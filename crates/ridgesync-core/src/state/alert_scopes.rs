@@ -20,11 +20,15 @@ impl State {
         if self.role.is_archive() {
             return Scope::Except(omitted_boards.clone());
         }
-        // A closing or an assignment can arrive before an alert that was sent earlier.
-        let clock_s = self.alerts().clock_s();
-        let left_boards = (self.replica_set.closings())
-            .collect_left_boards(|leave| leave.end_clock_s >= clock_s && (has_hidden || !leave.was_hidden));
+        let left_boards = self.collect_left_alert_boards(has_hidden);
         Scope::Only(self.active().union(self.joining()).difference(omitted_boards).union(&left_boards))
+    }
+
+    /// The boards that a closing or an assignment has made this device leave. Either can arrive before an alert that was sent earlier.
+    pub fn collect_left_alert_boards(&self, has_hidden: bool) -> BoardSet {
+        let clock_s = self.alerts().clock_s();
+        (self.replica_set.closings())
+            .collect_left_boards(|leave| leave.end_clock_s >= clock_s && (has_hidden || !leave.was_hidden))
     }
 
     /// Whether this device has sent or acknowledged the alert.

@@ -49,6 +49,8 @@ pub(crate) enum CacheKey {
     Lexicons,
     /// By the id of its lexicon and its index.
     LexiconPart(u64, u8),
+    /// The boards that other tablets have left, and whose alerts they still list.
+    LeftAlertBoards,
 }
 
 impl CacheKey {

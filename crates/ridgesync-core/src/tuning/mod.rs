@@ -52,6 +52,8 @@ pub struct Tuning {
     pub min_lexicon_session_bytes: u64,
     /// The least text for a lexicon, and the size of its parts.
     pub lexicon: TrainingLimits,
+    /// The most alerts that a tablet stores. Its limit for acknowledgements, and an archive's limits, are multiples of it.
+    pub max_alert_count: usize,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,
     /// The timers of a session as a whole.
@@ -90,6 +92,7 @@ impl Default for Tuning {
             max_small_fleet_size: 64,
             min_lexicon_session_bytes: 32 << 10,
             lexicon: TrainingLimits::default(),
+            max_alert_count: 4_096,
             link: LinkDurations::DEFAULT,
             meeting: MeetingDurations::DEFAULT,
             turns: TurnDurations::DEFAULT,

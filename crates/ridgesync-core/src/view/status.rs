@@ -46,6 +46,10 @@ pub struct ReplicaStatus {
     pub unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     pub unarchived_count: u64,
+    /// Alerts of this device that no archive is known to store.
+    pub unarchived_alert_count: u64,
+    /// Acknowledgements of this device that no archive is known to store.
+    pub unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that this tablet stores, and that no archive is known to store.
     pub undelivered_count: u64,
     /// See [`View::get_current_as_of_s`].
@@ -127,6 +131,8 @@ impl View {
             custody_bytes: state.counters().custody_bytes(),
             unforwarded_count: state.custody().collect_unforwarded().count_dots(),
             unarchived_count: self.count_unarchived(),
+            unarchived_alert_count: self.count_unarchived_alerts(),
+            unarchived_acknowledgement_count: self.count_unarchived_acknowledgements(),
             unshared_board_count: state.directory().unshared_boards().len() as u64,
             undelivered_count: match state.role().is_archive() {
                 true => 0,

@@ -340,6 +340,8 @@ class BindingsTest(unittest.TestCase):
         self.assertIsNone(subscription.wait_for_alert(0))
         alert_id = self.dispatcher.send_alert([self.tasks], "Evacuate", request_id="1")
         self.assertEqual(self.dispatcher.send_alert([self.tasks], "Evacuate", request_id="1"), alert_id)
+        self.assert_error("invalid_request", lambda: self.dispatcher.send_alert([self.tasks], "Stay", "1"))
+        self.assertEqual(self.dispatcher.get_status().unarchived_alert_count, 1)
         self.sync_nodes()
         alert = subscription.wait_for_alert(CHANGE_TIMEOUT_MS)
         self.assertEqual([alert], self.crew.list_alerts())
@@ -351,6 +353,9 @@ class BindingsTest(unittest.TestCase):
         self.assertEqual(self.dispatcher.list_alerts()[0].acknowledged_by, ["crew"])
         self.assert_error("limit_exceeded", lambda: self.crew.send_alert([self.tasks], "x" * 1025))
         self.assert_error("invalid_request", lambda: self.crew.acknowledge_alert("1"))
+        self.crew.change_replica_set(leave=[self.tasks])
+        alert = subscription.wait_for_alert(CHANGE_TIMEOUT_MS)
+        self.assertEqual(alert and (alert.id, alert.is_removed), (alert_id, True))
 
     def test_a_bundle_completes_a_join(self) -> None:
         self.crew.change_replica_set(join=[self.supplies])

@@ -38,6 +38,9 @@ pub struct AlertResponse {
     /// Unique in the fleet.
     #[schema(value_type = String)]
     pub id: AlertId,
+    /// Present if `request_id` has sent `id` before, with other boards or another text. This request has then sent nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_other_content: bool,
 }
 
 /// The alerts that were sent on this device or name an active or joining board.
@@ -58,7 +61,7 @@ pub struct AlertsQuery {
     pub unacknowledged: bool,
     /// Returns only this many of the latest alerts. Not with `follow`.
     pub limit: Option<usize>,
-    /// Streams an event of type `alert` for each listed alert, and then for each one that arrives or changes.
+    /// Streams an event of type `alert` for each listed alert, and then for each one that arrives, changes or is removed.
     pub follow: bool,
 }
 
@@ -70,7 +73,8 @@ pub(super) async fn send_alert(
     State(node): State<Node>,
     JsonBody(AlertRequest { boards, text, request_id }): JsonBody<AlertRequest>,
 ) -> ApiResult<Json<AlertResponse>> {
-    Ok(Json(AlertResponse { id: node.send_alert(boards, text, request_id).await? }))
+    let alert = node.submit_alert(boards, text, request_id).await?;
+    Ok(Json(AlertResponse { id: alert.id, has_other_content: alert.has_other_content }))
 }
 
 /// Lists or follows the alerts that were sent on this device or name an active or joining board.

@@ -47,6 +47,8 @@ fn format_metrics(status: &NodeStatus, devices: Option<Vec<DeviceStatus>>) -> pr
         ("oldest_held_back_timestamp_seconds", oldest_held_back_s, "Its commit time, or 0."),
         ("unforwarded_transactions", replica.unforwarded_count, "Own transactions that no peer stores."),
         ("unarchived_transactions", replica.unarchived_count, "Own transactions that no archive stores."),
+        ("unarchived_alerts", replica.unarchived_alert_count, "Own alerts that no archive stores."),
+        ("unarchived_acknowledgements", replica.unarchived_acknowledgement_count, "Own acknowledgements that no archive stores."),
         ("undelivered_transactions", replica.undelivered_count, "Others' transactions that no archive stores."),
         ("current_as_of_timestamp_seconds", replica.current_as_of_s.unwrap_or(0), "The boards have all that an archive had then, or 0."),
         ("failing_peers", status.peer_failures.len() as u64, "Live peers whose last attempt failed."),

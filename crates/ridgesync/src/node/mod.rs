@@ -389,6 +389,8 @@ impl Node {
             joining_board_count: status.joining_board_count,
             needs_snapshots: status.needs_snapshots,
             unarchived_count: status.unarchived_count,
+            unarchived_alert_count: status.unarchived_alert_count,
+            unarchived_acknowledgement_count: status.unarchived_acknowledgement_count,
             undelivered_count: status.undelivered_count,
             current_as_of_s: self.hide_future_time(status.current_as_of_s),
         };

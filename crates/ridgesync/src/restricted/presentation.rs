@@ -62,7 +62,7 @@ impl BoardAccess {
     }
 
     /// The alerts that are new or may have changed since `position`, which it advances. An alert can arrive before its key,
-    /// and is new when that does.
+    /// and is new when that does. It is removed when its key is.
     pub(crate) fn list_changed_alerts(&self, view: View, position: &mut AlertPosition) -> Vec<AlertInfo> {
         let Some(keyring) = self.get_keyring(view.get_statements()) else {
             return view.list_changed_alerts(&mut position.cursor);
@@ -74,9 +74,11 @@ impl BoardAccess {
             return changed;
         }
         let changed_ids = BTreeSet::from_iter(changed.iter().map(|alert| alert.id));
-        let (earlier, mut alerts) = (present_text_with(view, earlier_keyring), presented.list_alerts());
-        alerts.retain(|alert| changed_ids.contains(&alert.id) || earlier.is_alert_hidden(alert.id));
-        alerts
+        let (earlier, mut listed) = (present_text_with(view, earlier_keyring), presented.list_alerts());
+        listed.retain(|alert| changed_ids.contains(&alert.id) || earlier.is_alert_hidden(alert.id));
+        let hidden = earlier.list_alerts().into_iter().filter(|alert| presented.is_alert_hidden(alert.id));
+        let hidden = hidden.map(|alert| AlertInfo { is_removed: true, ..alert });
+        changed.into_iter().filter(|alert| alert.is_removed).chain(hidden).chain(listed).collect()
     }
 
     fn build_view(&self, view: View, select: fn(&BoardCache) -> &BoardMap) -> View {

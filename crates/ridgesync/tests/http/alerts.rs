@@ -58,6 +58,46 @@ fn a_follower_gets_the_listed_alerts_and_then_each_change() {
 }
 
 #[test]
+fn a_follower_learns_of_a_leave() {
+    let fleet = Fleet::new();
+    let (archive, crew) = (fleet.start_device("archive"), fleet.start_device("crew"));
+    let board = archive.create_sample_board();
+    let id = archive.client.send_alert(&[board], "Evacuate", None).unwrap();
+    crew.sync_with(&archive, &[board]);
+    let query = AlertsQuery { unacknowledged: true, ..AlertsQuery::default() };
+    let mut events = crew.client.follow_alerts(&query).unwrap().map(Result::unwrap);
+    assert!(events.next().is_some_and(|alert| alert.id == id && !alert.is_removed));
+    assert_eq!(crew.send("PATCH /v1/replica-set", json!({"leave": [board]})).status, 200);
+    assert!(events.next().is_some_and(|alert| alert.id == id && alert.is_removed));
+}
+
+#[test]
+fn a_reused_request_id_is_reported_and_the_status_counts_what_no_archive_has() {
+    let fleet = Fleet::new();
+    let [archive, dispatcher, crew] = ["archive", "dispatcher", "crew"].map(|name| fleet.start_device(name));
+    let [board, other] = [dispatcher.create_sample_board(), dispatcher.client.create_board("Other").unwrap()];
+    let send = |board, text| {
+        dispatcher
+            .send("POST /v1/alerts", json!({"boards": [board], "text": text, "request_id": "1"}))
+            .parse_json()
+    };
+    let id = send(board, "Evacuate")["id"].clone();
+    assert_eq!(send(board, "Evacuate"), json!({"id": id}));
+    for response in [send(other, "Evacuate"), send(board, "Stay")] {
+        assert_eq!(response, json!({"id": id, "has_other_content": true}));
+    }
+    crew.sync_with(&dispatcher, &[board]);
+    crew.client.acknowledge_alert(serde_json::from_value(id).unwrap()).unwrap();
+    let get_counts = || {
+        let statuses = [&dispatcher, &crew].map(|device| device.client.get_status().unwrap().replica);
+        statuses.map(|status| (status.unarchived_alert_count, status.unarchived_acknowledgement_count))
+    };
+    assert_eq!(get_counts(), [(1, 0), (0, 1)]);
+    [&dispatcher, &crew].into_iter().for_each(|device| device.sync_with(&archive, &[]));
+    assert_eq!(get_counts(), [(0, 0); 2]);
+}
+
+#[test]
 fn a_refusal_names_the_parameter_and_sends_nothing() {
     let fleet = Fleet::new();
     let device = fleet.start_device("crew");

@@ -48,7 +48,7 @@ use self::snapshots::drop_unneeded_snapshots;
 use self::transfers::TransferApplication;
 use self::visible_cut::CutExtension;
 use self::write_offs::apply_write_offs;
-use super::alerts::expire_alerts;
+use super::alerts::{expire_alerts, follow_alert_scopes};
 use super::duplicates::index_released_entries;
 use super::staging::Staging;
 use crate::Time;
@@ -150,6 +150,7 @@ impl Tasks {
         self.restoration.restore_staged_slots(staging, &mut self.repair, &mut self.move_check)?;
         // Both can replace boards, so the labels and closings follow.
         apply_board_updates(staging)?;
+        follow_alert_scopes(staging)?;
         let has_writes = staging.state.counters() != staging.flushed().counters();
         self.restoration.record_completion(staging, has_writes)
     }

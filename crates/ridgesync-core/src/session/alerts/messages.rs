@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::BoardSet;
 use crate::session::wire::SetRef;
+use crate::{AlertId, BoardSet};
 
 /// A part of the sender's log that the receiver follows with a position and a scope of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,7 +19,7 @@ pub enum Tier {
 pub struct AlertPositions {
     /// A run of that log which has all of the positions.
     pub run: [u8; 4],
-    /// The records up to here have had their chance to travel out of order.
+    /// The records up to here have had their chance to travel out of order, with the own tier's present scope.
     pub express: u32,
     /// For each [`Tier`], the records up to here have all arrived.
     pub tiers: [u32; 2],
@@ -38,6 +38,10 @@ pub enum AlertMessage {
     Reset,
     /// The sender is an archive, and has lost records that the receiver takes for archived there.
     RefillRequest,
+    /// Alerts that the sender withholds, since the receiver has once confirmed them as an archive. `Stored` counts it as a batch.
+    Withheld(Vec<AlertId>),
+    /// The boards that the sender has left, and whose alerts it still lists. Only a tablet that relays gets them.
+    LeftBoards(BoardSet),
 }
 
 /// The positions that the receiver has reached once it has stored the preceding `Records`.

@@ -2,6 +2,7 @@
 //!
 //! Each side follows the other's log. The `receiver` remembers how far it has come, and the `sender` continues from there.
 
+mod left_boards;
 mod messages;
 mod receiver;
 mod selection;
@@ -19,17 +20,25 @@ use super::peer_messages::collect_missing_dots;
 use super::serve::Serve;
 use super::wire::Message;
 use crate::alerts::{AlertBatch, AlertDelivery};
-use crate::{DecodeError, Delivery};
+use crate::{BoardSet, DecodeError, Delivery};
 
 pub(super) struct AlertExchange {
     receiver: Receiver,
     sender: Sender,
     has_requested_refill: bool,
+    /// The boards in this side's last `LeftBoards`.
+    sent_left_boards: BoardSet,
 }
 
 impl AlertExchange {
     pub fn new(inputs: &Inputs<'_>) -> Self {
-        Self { receiver: Receiver::load(inputs), sender: Sender::default(), has_requested_refill: false }
+        let receiver = Receiver::load(inputs);
+        Self {
+            sender: Sender::new(receiver.get_verified_position()),
+            receiver,
+            has_requested_refill: false,
+            sent_left_boards: BoardSet::default(),
+        }
     }
 
     /// For this side's `Hello`.
@@ -64,6 +73,14 @@ impl AlertExchange {
             }
             AlertMessage::RefillRequest if is_upload(inputs) => self.receiver.set_refill_due(true),
             AlertMessage::RefillRequest => {}
+            AlertMessage::LeftBoards(boards) => left_boards::record_left_boards(&boards, inputs, channel),
+            AlertMessage::Withheld(ids) => {
+                self.receiver.count_batch();
+                let log = inputs.state.alerts();
+                if inputs.state.role().is_archive() && ids.into_iter().any(|id| log.lacks_alert(id)) {
+                    self.receiver.set_refill_due(true);
+                }
+            }
         }
         Ok(())
     }
@@ -93,8 +110,12 @@ impl AlertExchange {
     ) -> bool {
         self.poll_refill(inputs, peer);
         self.request_refill(inputs, peer, channel);
-        self.receiver.confirm_batches(inputs, channel);
-        self.sender.poll_records(serve, inputs, peer, channel)
+        self.send_left_boards(inputs, peer, channel);
+        self.receiver.confirm_batches(channel);
+        let has_sent = self.sender.poll_records(serve, inputs, peer, channel);
+        self.receiver.set_verified_position(self.sender.get_verified_position());
+        self.receiver.save_progress(inputs, channel);
+        has_sent
     }
 
     /// An uplink carries the archived records of other crews to an archive only after that has lost a part of its log, or
@@ -125,6 +146,17 @@ impl AlertExchange {
             send_message(AlertMessage::RefillRequest, channel);
         }
         self.receiver.set_refill_due(!peer.is_synced);
+    }
+
+    fn send_left_boards(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if inputs.config.is_peer_archive || !peer.is_relaying() {
+            return;
+        }
+        let boards = inputs.state.collect_left_alert_boards(false);
+        if !boards.is_subset(&self.sent_left_boards) {
+            self.sent_left_boards = boards.clone();
+            send_message(AlertMessage::LeftBoards(boards), channel);
+        }
     }
 
     /// Names this side's own boards, if the peer needs them. A follower has no set tables while its leader downloads.

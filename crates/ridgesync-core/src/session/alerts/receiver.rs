@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::left_boards::load_left_boards;
 use super::messages::{AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier};
 use super::{is_scarce, send_message};
 use crate::alerts::LogPosition;
@@ -26,6 +27,8 @@ struct Progress {
     /// Whether the peer is an archive that has lost data, and has not confirmed this device's carried tier since. On
     /// an archive: whether the peer has sent a record that this device had lost, and has yet to learn of that.
     is_refill_due: bool,
+    /// If the peer is an archive, it has checked the withheld alerts up to this position of this device's log.
+    verified_position: u32,
 }
 
 /// This device has the tier's records on `boards` up to `position` of the peer's log.
@@ -90,12 +93,24 @@ impl Receiver {
         self.has_unsaved_progress |= std::mem::replace(&mut self.progress.is_refill_due, is_due) != is_due;
     }
 
+    pub fn get_verified_position(&self) -> u32 {
+        self.progress.verified_position
+    }
+
+    pub fn set_verified_position(&mut self, position: u32) {
+        self.has_unsaved_progress |=
+            std::mem::replace(&mut self.progress.verified_position, position) != position;
+    }
+
     pub fn count_batch(&mut self) {
         self.unconfirmed_count += 1;
     }
 
     pub fn receive_checkpoint(&mut self, Checkpoint { positions, restarts }: Checkpoint) {
-        (self.progress.run, self.progress.express) = (positions.run, positions.express);
+        self.progress.run = positions.run;
+        if restarts[Tier::Own as usize].0 == self.statements[Tier::Own as usize].restart_count {
+            self.progress.express = positions.express;
+        }
         for (index, (restart_count, is_complete)) in restarts.into_iter().enumerate() {
             let (tier, statement) = (&mut self.progress.tiers[index], &mut self.statements[index]);
             if restart_count == statement.restart_count {
@@ -124,14 +139,17 @@ impl Receiver {
     }
 
     /// The replica has stored the batches when the session is polled, unless its disk is full.
-    pub fn confirm_batches(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+    pub fn confirm_batches(&mut self, channel: &mut Channel) {
         if channel.lifecycle.is_serving_only() {
             return;
         }
         if let batch_count @ 1.. = std::mem::take(&mut self.unconfirmed_count) {
             send_message(AlertMessage::Stored(batch_count), channel);
         }
-        if std::mem::take(&mut self.has_unsaved_progress) {
+    }
+
+    pub fn save_progress(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        if !channel.lifecycle.is_serving_only() && std::mem::take(&mut self.has_unsaved_progress) {
             self.progress.own_end = inputs.state.alerts().get_end();
             channel.deliveries.push(CacheKey::AlertProgress(inputs.config.peer).store_value(&self.progress));
         }
@@ -162,9 +180,9 @@ impl Receiver {
         statement.checked = has_sets.then(|| (ViewId::new(inputs.view), is_paused, is_scarce));
         let scope = (!is_paused).then(|| match tier {
             Tier::Own => state.get_own_alert_scope(),
-            Tier::Carried if is_scarce && !inputs.config.is_courier => {
-                Scope::Only(state.relay().neighborhood().collect_all_boards())
-            }
+            Tier::Carried if is_scarce && !inputs.config.is_courier => Scope::Only(
+                state.relay().neighborhood().collect_all_boards().union(&load_left_boards(inputs)),
+            ),
             Tier::Carried => Scope::Except(BoardSet::default()),
         });
         let has_grown = scope.as_ref().is_some_and(|scope| !progress.covers_scope(scope));
@@ -173,7 +191,7 @@ impl Receiver {
             (None, None) => false,
             (None, Some(_)) if !has_sets => has_grown && inputs.config.is_dialer,
             // It takes a few bytes, and saves a round trip. The boards of a neighborhood take more.
-            (None, Some(Scope::Only(_))) if tier == Tier::Own => progress.boards.is_some() || !has_positions,
+            (None, Some(Scope::Only(_))) if tier == Tier::Own => true,
             (None, Some(Scope::Only(_))) => has_grown,
             (None, Some(Scope::Except(_))) => true,
         };
@@ -182,6 +200,9 @@ impl Receiver {
         }
         scope.iter().for_each(|scope| progress.set_scope(scope));
         statement.restart_count += u32::from(has_grown);
+        if has_grown && tier == Tier::Own {
+            self.progress.express = 0;
+        }
         statement.is_awaited = scope.is_some() && (statement.is_awaited || has_grown);
         let reference = progress.boards.clone().unwrap_or_default();
         let earlier = progress.earlier.as_ref().filter(|_| scope.is_some());

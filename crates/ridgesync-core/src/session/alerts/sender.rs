@@ -30,6 +30,10 @@ const WINDOW_LENGTH: usize = 12 << 10;
 /// A tier plans this many records at a time.
 const MAX_PLAN_LENGTH: usize = 4_096;
 
+/// The most ids in one `Withheld`, and about the bytes of each.
+const MAX_WITHHELD_COUNT: usize = 128;
+const ID_LENGTH: usize = 9;
+
 /// Multiplies the budgets, `BATCH_LENGTH`, the window and the plan on a link that is not scarce.
 const LOCAL_FACTOR: usize = 16;
 
@@ -76,6 +80,8 @@ struct SentBatch {
     is_awaited: bool,
     /// The records, if the confirmation makes them archived.
     upload: Option<AlertBatch>,
+    /// The sender's `withheld_position` before it.
+    withheld_position: u32,
 }
 
 #[derive(Default)]
@@ -91,6 +97,10 @@ pub(super) struct Sender {
     express_position: u32,
     /// The peer's express position at the start, until the tiers have sent the backlog.
     backlog_position: Option<u32>,
+    /// The position after which the express has yet to search the backlog with the peer's own scope.
+    unsearched_position: Option<u32>,
+    /// An archive has been told the ids of the withheld alerts up to here.
+    withheld_position: u32,
     /// What was known of the peer's boards when the express last searched the backlog.
     searched_scopes: Option<[PeerScope; 3]>,
     budgets: Budgets,
@@ -103,6 +113,15 @@ pub(super) struct Sender {
 }
 
 impl Sender {
+    pub fn new(withheld_position: u32) -> Self {
+        Self { withheld_position, ..Self::default() }
+    }
+
+    /// The position up to which an archive has confirmed the ids of the withheld alerts.
+    pub fn get_verified_position(&self) -> u32 {
+        self.unconfirmed.front().map_or(self.withheld_position, |batch| batch.withheld_position)
+    }
+
     /// A listener's records precede its `Synced`. A dialer's could still be in flight when it reports the meeting complete.
     pub fn is_settled(&self, inputs: &Inputs<'_>) -> bool {
         if inputs.config.is_dialer { self.is_confirmed() } else { self.has_reached_targets }
@@ -179,6 +198,15 @@ impl Sender {
         cursor.plan.clear();
         if std::mem::replace(&mut cursor.restart_count, restart_count) != restart_count {
             (cursor.position, cursor.target) = (0, inputs.state.alerts().get_end().position);
+            if tier == Tier::Own {
+                // The peer may have evicted a record of this session before it joined the board.
+                self.exchanged.forget_records();
+                self.has_reached_targets = false;
+                self.backlog_position.get_or_insert(self.express_position);
+                (self.unsearched_position, self.searched_scopes) = (Some(0), None);
+                self.budgets[Use::Own as usize] =
+                    get_size_factor(inputs, channel) * EXPRESS_BUDGETS[Use::Own as usize];
+            }
         }
         Ok(())
     }
@@ -194,7 +222,7 @@ impl Sender {
         if peer.hello.is_none() {
             if is_upload(inputs) && !std::mem::replace(&mut self.has_sent_early_upload, true) {
                 let (records, _) =
-                    self.collect_express(0, &BoardSet::default(), EARLY_UPLOAD_BUDGETS, inputs, peer);
+                    self.collect_express([0; 2], &BoardSet::default(), EARLY_UPLOAD_BUDGETS, inputs, peer);
                 self.send_express(&records, inputs, channel);
             }
             return false;
@@ -205,16 +233,27 @@ impl Sender {
             self.renewal_ms = inputs.now.monotonic_ms + inputs.get_tuning().alerts.renewal_interval_ms;
             (self.budgets, self.is_checkpoint_due) = (EXPRESS_BUDGETS.map(|length| factor * length), true);
         }
+        let end = inputs.state.alerts().get_end().position;
+        // A join gives new positions to the records that it adds to an upload.
+        if is_upload(inputs) && self.express_position < end {
+            self.tiers[Tier::Own as usize].scope = PeerScope::Known(inputs.state.get_own_alert_scope());
+        }
         // Carried records yield to the catch-up that the peer asks for right after its inventory.
         let is_link_free = peer.inventory.is_some() && !serve.is_serving_urgent();
         let has_sent = self.poll_express(serve, factor, inputs, peer, channel)
             || self.poll_tier(Tier::Own, (true, factor), inputs, peer, channel)
-            || self.poll_tier(Tier::Carried, (is_link_free, factor), inputs, peer, channel);
+            || self.poll_tier(Tier::Carried, (is_link_free, factor), inputs, peer, channel)
+            || self.poll_withheld(is_link_free, inputs, peer, channel);
+        if self.tiers[Tier::Own as usize].position >= self.express_position {
+            self.unsearched_position = None;
+        }
         self.send_checkpoint(has_sent, inputs, channel);
-        let (end, tiers) = (inputs.state.alerts().get_end().position, self.tiers.iter());
-        let mut open_tiers = tiers.filter(|cursor| cursor.scope != PeerScope::Paused);
-        self.has_reached_targets |= open_tiers.clone().all(|cursor| cursor.position >= cursor.target);
+        let mut open_tiers = self.tiers.iter().filter(|cursor| cursor.scope != PeerScope::Paused);
+        let is_verified = |position| !self.is_verifying(inputs) || self.withheld_position >= position;
+        self.has_reached_targets |= open_tiers.clone().all(|cursor| cursor.position >= cursor.target)
+            && is_verified(self.tiers[Tier::Carried as usize].target);
         if open_tiers.all(|cursor| cursor.position == end)
+            && (!self.is_verifying(inputs) || self.withheld_position == end)
             && self.express_position == end
             && channel.deliveries.is_empty()
         {
@@ -237,6 +276,7 @@ impl Sender {
         let end = log.get_end().position;
         (self.has_started, self.express_position, self.backlog_position) =
             (true, end, Some(positions.express));
+        self.unsearched_position = Some(positions.express);
         self.last_checkpoint = Checkpoint { positions, restarts: [(0, false); 2] };
         self.tiers =
             positions.tiers.map(|position| TierCursor { position, target: end, ..TierCursor::default() });
@@ -285,7 +325,8 @@ impl Sender {
             let position = std::mem::replace(&mut self.express_position, end);
             let mut budgets = EXPRESS_BUDGETS.map(|length| factor * length);
             budgets[Use::Unknown as usize] = self.budgets[Use::Unknown as usize];
-            let (records, budgets) = self.collect_express(position, &requested_boards, budgets, inputs, peer);
+            let (records, budgets) =
+                self.collect_express([position; 2], &requested_boards, budgets, inputs, peer);
             self.budgets[Use::Unknown as usize] = budgets[Use::Unknown as usize];
             if self.send_express(&records, inputs, channel) {
                 return true;
@@ -296,9 +337,13 @@ impl Sender {
         let Some(position) = self.backlog_position.filter(|_| self.searched_scopes != scopes) else {
             return false;
         };
+        let positions = [self.unsearched_position.unwrap_or(position), position];
         let records;
         (records, self.budgets) =
-            self.collect_express(position, &requested_boards, self.budgets, inputs, peer);
+            self.collect_express(positions, &requested_boards, self.budgets, inputs, peer);
+        if matches!(self.tiers[Tier::Own as usize].scope, PeerScope::Known(_)) {
+            self.unsearched_position = None;
+        }
         self.searched_scopes = scopes;
         self.send_express(&records, inputs, channel)
     }
@@ -330,10 +375,11 @@ impl Sender {
     }
 
     /// The youngest alerts after `position` and then the latest acknowledgements, as far as `budgets` last. Also returns
-    /// what remains of those. `requested_boards` are those that the peer's requests have named.
+    /// what remains of those. `requested_boards` are those that the peer's requests have named. The records of the own tier
+    /// count from `own_position`, which is not greater than `position`.
     fn collect_express<'a>(
         &self,
-        position: u32,
+        [own_position, position]: [u32; 2],
         requested_boards: &BoardSet,
         mut budgets: Budgets,
         inputs: &Inputs<'a>,
@@ -344,16 +390,24 @@ impl Sender {
             PeerScope::Known(scope) => scope.clone(),
             _ => Scope::Only(BoardSet::default()),
         });
-        let own_scope = own_scope.union(&Scope::Only(requested_boards.clone()));
+        let requested_scope = Scope::Only(requested_boards.clone());
         let is_carrying = !self.is_carried_tier_paused();
         let (mut alerts, mut acks) = (Vec::new(), Vec::new());
-        for thread in log.list_threads(position).rev() {
+        for thread in log.list_threads(own_position).rev() {
             let own = select_records(Tier::Own, &own_scope, thread, inputs, peer);
+            let earlier = self.tiers[Tier::Own as usize].select_earlier(Tier::Own, thread, inputs, peer);
+            let requested = select_records(Tier::Own, &requested_scope, thread, inputs, peer);
             let carried = select_records(Tier::Carried, &carried_scope, thread, inputs, peer);
             let is_spare = is_recent(thread, inputs)
                 && (is_carrying || inputs.config.is_peer_archive && inputs.is_relaying());
             let find_use = move |record: Record| {
-                if own.contains(record) {
+                if earlier.contains(record) {
+                    None
+                } else if own.contains(record) {
+                    Some(Use::Own)
+                } else if record.position <= position {
+                    None
+                } else if requested.contains(record) {
                     Some(Use::Own)
                 } else if is_carrying && carried.contains(record) {
                     Some(Use::Carried)
@@ -361,10 +415,10 @@ impl Sender {
                     is_spare.then_some(Use::Unknown)
                 }
             };
-            let alert = thread.find_record(None).filter(|record| record.position > position);
+            let alert = thread.find_record(None).filter(|record| record.position > own_position);
             alerts.extend(alert.map(|record| (thread, record, find_use(record))));
             let records =
-                thread.list_records(position).iter().rev().filter(|record| record.acknowledger.is_some());
+                thread.list_records(own_position).iter().rev().filter(|record| record.acknowledger.is_some());
             acks.push(records.map(move |record| (thread, *record, find_use(*record))));
         }
         alerts.sort_by_key(|(thread, ..)| std::cmp::Reverse(thread.get_recency()));
@@ -432,6 +486,62 @@ impl Sender {
         self.send_batch(batch, inputs, channel)
     }
 
+    /// Whether this side relays, and withholds the carried tier from an archive.
+    fn is_verifying(&self, inputs: &Inputs<'_>) -> bool {
+        is_upload(inputs) && inputs.is_relaying() && self.is_carried_tier_paused()
+    }
+
+    /// Names the next alerts that are withheld from an archive because it has confirmed them, if it `may_send`. An archive that has
+    /// lost one asks for the carried tier. Returns whether it has sent any.
+    fn poll_withheld(
+        &mut self,
+        may_send: bool,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> bool {
+        let (log, [own, carried]) = (inputs.state.alerts(), &self.tiers);
+        let PeerScope::Known(own_scope) = &own.scope else { return false };
+        if !self.is_verifying(inputs) {
+            return false;
+        }
+        let position = self.withheld_position.max(carried.position);
+        let find_withheld = |thread: &Thread| {
+            let alert = thread.find_record(None).filter(|alert| alert.position > position)?;
+            let is_withheld = alert.archive == Some(inputs.config.peer)
+                && is_recent(thread, inputs)
+                && !select_records(Tier::Own, own_scope, thread, inputs, peer).contains(alert)
+                && !self.exchanged.contains(thread, alert);
+            is_withheld.then_some((alert.position, thread.id()))
+        };
+        let mut withheld = log.list_threads(position).filter_map(find_withheld).peekable();
+        if withheld.peek().is_some() && !(may_send && self.count_unconfirmed_bytes() < WINDOW_LENGTH) {
+            return false;
+        }
+        let mut withheld = Vec::from_iter(withheld);
+        withheld.sort_unstable();
+        let end =
+            withheld.get(MAX_WITHHELD_COUNT).map_or(log.get_end().position, |(position, _)| position - 1);
+        let ids = Vec::from_iter(withheld.into_iter().take(MAX_WITHHELD_COUNT).map(|(_, id)| id));
+        let has_ids = !ids.is_empty();
+        if has_ids {
+            self.await_confirmation(ID_LENGTH * ids.len(), None);
+            send_message(AlertMessage::Withheld(ids), channel);
+        }
+        self.withheld_position = end;
+        has_ids
+    }
+
+    fn await_confirmation(&mut self, length: usize, upload: Option<AlertBatch>) {
+        let withheld_position = self.withheld_position;
+        self.unconfirmed.push_back(SentBatch {
+            length,
+            is_awaited: !self.has_reached_targets,
+            upload,
+            withheld_position,
+        });
+    }
+
     /// Returns whether `batch` has any record.
     fn send_batch(&mut self, batch: AlertBatch, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
         if batch.is_empty() {
@@ -440,11 +550,7 @@ impl Sender {
         self.exchanged.insert_batch(&batch, inputs);
         self.batch_count = self.batch_count.saturating_add(1);
         let bytes = batch.encode();
-        self.unconfirmed.push_back(SentBatch {
-            length: bytes.len(),
-            is_awaited: !self.has_reached_targets,
-            upload: is_upload(inputs).then_some(batch),
-        });
+        self.await_confirmation(bytes.len(), is_upload(inputs).then_some(batch));
         send_message(AlertMessage::Records(bytes), channel);
         true
     }
@@ -452,7 +558,7 @@ impl Sender {
     fn send_checkpoint(&mut self, has_sent: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
         let positions = AlertPositions {
             run: inputs.state.alerts().get_end().run,
-            express: self.express_position,
+            express: self.unsearched_position.unwrap_or(self.express_position),
             tiers: self.tiers.each_ref().map(|cursor| cursor.position),
         };
         let describe_restart = |cursor: &TierCursor| {
@@ -484,7 +590,28 @@ impl Sender {
     }
 }
 
+/// The records of a thread that the peer has from before its scope grew.
+#[derive(Clone, Copy)]
+struct EarlierRecords(Option<(Selection, u32)>);
+
+impl EarlierRecords {
+    fn contains(self, record: Record) -> bool {
+        self.0.is_some_and(|(selection, end)| record.position <= end && selection.contains(record))
+    }
+}
+
 impl TierCursor {
+    fn select_earlier(
+        &self,
+        tier: Tier,
+        thread: &Thread,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+    ) -> EarlierRecords {
+        let earlier = self.earlier.as_ref();
+        EarlierRecords(earlier.map(|(scope, end)| (select_records(tier, scope, thread, inputs, peer), *end)))
+    }
+
     /// Plans up to `max_count` of the next records of `scope` that the peer may lack.
     fn plan_records(
         &mut self,
@@ -500,12 +627,10 @@ impl TierCursor {
             if selection == Selection::None {
                 continue;
             }
-            let earlier = self.earlier.as_ref();
-            let earlier =
-                earlier.map(|(scope, end)| (select_records(tier, scope, thread, inputs, peer), *end));
+            let earlier = self.select_earlier(tier, thread, inputs, peer);
             let is_due = |record: &&Record| {
                 selection.contains(**record)
-                    && earlier.is_none_or(|(known, end)| record.position > end || !known.contains(**record))
+                    && !earlier.contains(**record)
                     && !exchanged.contains(thread, **record)
             };
             let records = thread.list_records(self.position).iter().filter(is_due);

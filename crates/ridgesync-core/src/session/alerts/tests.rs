@@ -57,7 +57,7 @@ impl Fleet {
             let text = TEXTS.choose(random).unwrap().replace("{}", &number).into();
             let content = Content {
                 sent_at_s: NOW.wall_s,
-                rank_offset: 0,
+                order: Default::default(),
                 request_hash: Some(random.random::<u64>() >> 16),
                 boards,
                 text,

@@ -278,10 +278,8 @@ fn a_restored_archive_gets_carried_alerts_from_a_relay_that_has_not_met_it_since
     }
 }
 
-/// An expected failure: journal/decisions/alerts.md#open.
 #[test]
-#[should_panic(expected = "the archive lacks alerts")]
-fn later_alerts_hide_a_loss_from_a_relay_that_has_not_met_the_archive() {
+fn later_alerts_hide_no_loss_from_a_relay_that_has_not_met_the_archive() {
     let mut network = Network::for_alerts(&["*", "A", "A", "Z"]);
     let fleet = &mut network.fleet;
     let backup = fleet.replicas[ARCHIVE].store().clone();
@@ -336,6 +334,107 @@ fn a_cursor_reports_arrivals_acknowledgements_joins_and_revocations_once() {
     assert_changes(&fleet, &[first]);
     fleet.revoke_devices(CREW, [SENDER as u32]);
     assert_changes(&fleet, &[first, second]);
+}
+
+#[test]
+fn a_cursor_reports_a_revoked_acknowledger_and_each_removal_once() {
+    let (mut fleet, mut cursor) = (Fleet::new(&["*", "AB", "AB"]), AlertCursor::default());
+    fleet.limit_alerts(2);
+    let mut list_changes = |fleet: &Fleet| fleet.replicas[CREW].view().list_changed_alerts(&mut cursor);
+    let [left, evicted] = ["B", "A"].map(|board| fleet.send_alert(ARCHIVE, board, board));
+    fleet.meet_all();
+    fleet.acknowledge_alert(SENDER, left);
+    fleet.acknowledge_alert(CREW, evicted);
+    fleet.meet_all();
+    assert_eq!(list_changes(&fleet).len(), 2);
+    fleet.revoke_devices(CREW, [SENDER as u32]);
+    let [alert] = &list_changes(&fleet)[..] else { panic!("expected one change") };
+    assert!(alert.id == left && alert.acknowledged_by.is_empty() && alert.acknowledged_by_revoked == ["d1"]);
+
+    let mut assert_changes = |fleet: &Fleet, expected: &[_]| {
+        assert_eq!(
+            Vec::from_iter(list_changes(fleet).iter().map(|alert| (alert.id, alert.is_removed))),
+            expected
+        );
+        assert_eq!(list_changes(fleet), []);
+    };
+    let expired = fleet.send_alert(CREW, "A", "third");
+    assert_changes(&fleet, &[(evicted, true), (expired, false)]);
+    fleet.change_replica_set(CREW, "", "B");
+    assert_changes(&fleet, &[(left, true)]);
+    fleet.run_clocks(31 * 86_400);
+    assert_changes(&fleet, &[(expired, true)]);
+}
+
+#[test]
+fn a_restored_archive_gets_the_alerts_of_a_board_that_a_relay_joins() {
+    for is_live in [false, true] {
+        let mut network = Network { relay: false, ..Network::for_alerts(&["*", "A", "A", "Z"]) };
+        let fleet = &mut network.fleet;
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        let id = fleet.send_many_alerts(SENDER, "A", 40)[0];
+        fleet.acknowledge_alert(SENDER, id);
+        [ARCHIVE, RELAY].into_iter().for_each(|device| _ = fleet.run_meeting(SENDER, device, true));
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        network.meet_by_satellite([RELAY, ARCHIVE]);
+        if is_live {
+            network.dial_by_satellite([RELAY, ARCHIVE]);
+            network.run_for(10_000);
+        }
+        assert_eq!(network.fleet.list_alerts(ARCHIVE), []);
+        network.fleet.change_replica_set(RELAY, "A", "");
+        if is_live {
+            network.run_for(10_000)
+        } else {
+            _ = network.meet_by_satellite([RELAY, ARCHIVE])
+        }
+        assert_eq!(network.fleet.list_alerts(ARCHIVE).len(), 40, "is_live {is_live}");
+        assert_eq!(network.fleet.get_acknowledgers(ARCHIVE, id).unwrap(), "d1");
+    }
+}
+
+#[test]
+fn a_joiner_gets_the_latest_alert_first_wherever_earlier_meetings_were_cut() {
+    for has_met in [false, true] {
+        for byte_count in (0..1_500).step_by(100) {
+            let mut network = Network::for_alerts(&["*", "ABC", "C"]);
+            let latest = network.fleet.send_many_alerts(ARCHIVE, "A", 300)[299];
+            ["C", "B"].into_iter().for_each(|board| _ = network.fleet.send_many_alerts(ARCHIVE, board, 40));
+            if has_met {
+                network.meet_by_satellite([CREW, ARCHIVE]);
+            } else {
+                network.fleet.change_replica_set(CREW, "", "C");
+            }
+            network.fleet.change_replica_set(CREW, "A", "");
+            for byte_count in [byte_count, 8_000] {
+                network.dial_by_satellite([CREW, ARCHIVE]);
+                network.run_until(100, |network| network.links[0].byte_count >= byte_count);
+                network.links.clear();
+            }
+            assert!(
+                network.fleet.find_alert(CREW, latest).is_some(),
+                "has_met {has_met}, byte_count {byte_count}"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_relay_that_meets_a_crew_after_a_closing_downloads_the_alerts_of_that_board() {
+    for relay_boards in ["Z", ""] {
+        let mut network = Network::for_alerts(&["*", "AB", "AC"]);
+        let fleet = &mut network.fleet;
+        let id = fleet.send_alert(SENDER, "A", "Evacuate");
+        fleet.send_many_alerts(SENDER, "B", 40);
+        fleet.close_board(ARCHIVE, 'A').unwrap();
+        [CREW, SENDER].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+        assert!(fleet.hash_board(CREW, 'A').is_none());
+        let relay = fleet.add_device(relay_boards);
+        fleet.run_meeting(relay, CREW, true);
+        network.meet_by_satellite([relay, ARCHIVE]);
+        network.fleet.run_meeting(relay, CREW, true);
+        assert!(network.fleet.find_alert(CREW, id).is_some(), "relay_boards {relay_boards:?}");
+    }
 }
 
 #[test]

@@ -87,6 +87,38 @@ fn a_relayed_alert_that_was_evicted_returns_after_a_join() {
 }
 
 #[test]
+fn a_full_tablet_keeps_each_unacknowledged_alert() {
+    let mut fleet = Fleet::new(&["*", "AZ", "A"]);
+    fleet.limit_alerts(64);
+    for id in fleet.send_many_alerts(ARCHIVE, "A", 64) {
+        fleet.run_meeting(SENDER, ARCHIVE, false);
+        fleet.run_meeting(CREW, SENDER, false);
+        fleet.acknowledge_alert(CREW, id);
+    }
+    for alert_count in 1..=64 {
+        ["Z", "A"].into_iter().for_each(|board| _ = fleet.send_alert(ARCHIVE, board, "new"));
+        fleet.run_meeting(SENDER, ARCHIVE, false);
+        fleet.run_meeting(CREW, SENDER, true);
+        assert_eq!(fleet.replicas[CREW].view().find_alerts(true, 0).1, alert_count);
+    }
+}
+
+#[test]
+fn an_alert_that_a_gateway_has_evicted_returns_after_a_join() {
+    let mut fleet = Fleet::new(&["*", "AB", ""]);
+    fleet.limit_alerts(16);
+    fleet.run_meeting(CREW, SENDER, true);
+    let id = fleet.send_alert(ARCHIVE, "A", "Evacuate");
+    fleet.run_meeting(CREW, ARCHIVE, true);
+    fleet.send_many_alerts(ARCHIVE, "B", 20);
+    fleet.run_meeting(CREW, ARCHIVE, true);
+    fleet.change_replica_set(CREW, "A", "");
+    assert_eq!(fleet.find_alert(CREW, id), None, "the alert was not evicted");
+    fleet.run_meeting(CREW, ARCHIVE, true);
+    assert!(fleet.find_alert(CREW, id).is_some());
+}
+
+#[test]
 fn an_alert_expires_after_30_days_of_running_time_and_does_not_return() {
     let mut fleet = Fleet::new(&["*", "A", "A"]);
     fleet.send_alert(SENDER, "A", "Evacuate");

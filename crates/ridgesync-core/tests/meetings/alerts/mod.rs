@@ -3,8 +3,10 @@
 mod delivery;
 mod latency;
 mod limits;
+mod order;
 mod random_meetings;
 
+use ridgesync_core::items::BoardUpdate;
 use ridgesync_core::{AlertId, AlertInfo, ReplicaError, SessionConfig};
 
 use crate::fleet::Fleet;
@@ -63,6 +65,19 @@ impl Fleet {
     /// The names in `acknowledged_by`, joined by spaces.
     fn get_acknowledgers(&self, device: usize, id: AlertId) -> Option<String> {
         Some(self.find_alert(device, id)?.acknowledged_by.join(" "))
+    }
+
+    fn close_board(&mut self, device: usize, board: char) -> Result<(), ReplicaError> {
+        let update = BoardUpdate { name: None, closed: Some(true) };
+        let result = self.replicas[device].update_board(self.boards[&board], update, None, self.now);
+        self.flush(device);
+        result.map(drop)
+    }
+
+    /// Restarts every device with room for `max_alert_count` alerts on a tablet.
+    fn limit_alerts(&mut self, max_alert_count: usize) {
+        self.tuning.max_alert_count = max_alert_count;
+        (0..self.replicas.len()).for_each(|device| self.restart(device));
     }
 
     /// Lets every device run for `duration_s`.

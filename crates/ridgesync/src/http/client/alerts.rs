@@ -8,10 +8,20 @@ use crate::http::types::{AlertList, AlertRequest, AlertResponse, AlertsQuery, Em
 
 impl Client {
     /// `POST /v1/alerts`
-    pub fn send_alert(&self, boards: &[BoardId], text: &str, request_id: Option<&str>) -> Result<AlertId> {
+    pub fn submit_alert(
+        &self,
+        boards: &[BoardId],
+        text: &str,
+        request_id: Option<&str>,
+    ) -> Result<AlertResponse> {
         let request =
             AlertRequest { boards: boards.into(), text: text.into(), request_id: request_id.map(Into::into) };
-        Ok(self.send_json::<AlertResponse>(Method::POST, "/v1/alerts", &request)?.id)
+        self.send_json(Method::POST, "/v1/alerts", &request)
+    }
+
+    /// The `id` of [`Client::submit_alert`].
+    pub fn send_alert(&self, boards: &[BoardId], text: &str, request_id: Option<&str>) -> Result<AlertId> {
+        Ok(self.submit_alert(boards, text, request_id)?.id)
     }
 
     /// `GET /v1/alerts`, without `follow`.
