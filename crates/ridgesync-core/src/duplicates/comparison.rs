@@ -64,7 +64,7 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
         }
         Effect::MoveIn { content, .. } => {
             arguments.push(Argument::Move(board));
-            let written = content.fields.iter().filter(|field| field.stamp == stamp);
+            let written = content.fields.iter().filter(|field| operation.has_written(field, stamp));
             arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
         }
         effect if effect.is_delete() => arguments.push(Argument::Delete),

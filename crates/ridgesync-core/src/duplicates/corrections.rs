@@ -70,8 +70,15 @@ fn negate_additions(slice: &[u8]) -> Vec<u8> {
         {
             let deltas = deltas.iter().map(|delta| Amount { value: delta.value.saturating_neg(), ..*delta });
             let effect = Effect::Update { fields: SmallVec::new(), deltas: deltas.collect() };
-            SliceOperation { stated_count: None, time: None, facts: None, effect, ..operation }
-                .write(&mut negated);
+            SliceOperation {
+                stated_count: None,
+                time: None,
+                field_stamps: Vec::new(),
+                facts: None,
+                effect,
+                ..operation
+            }
+            .write(&mut negated);
         }
     }
     negated

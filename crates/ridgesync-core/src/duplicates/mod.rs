@@ -12,6 +12,8 @@ mod lost_versions;
 mod notice;
 mod redirection;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announcements::{build_announcements, list_announced_requests};
@@ -77,7 +79,16 @@ impl RequestCopy {
         let mut writes = Vec::new();
         for (board, slice) in entry.slices() {
             let operations = parse_slice(slice).filter(|operation| !operation.effect.is_addition());
-            writes.extend(operations.map(|operation| ItemWrite::new(entry, board, &operation)));
+            for operation in operations {
+                let write = ItemWrite::new(entry, board, &operation);
+                let field_stamps = BTreeSet::from_iter(operation.list_stamps(entry.stamp).skip(1));
+                writes.push(write.clone());
+                writes.extend(field_stamps.into_iter().map(|stamp| ItemWrite {
+                    stamp,
+                    kind: WriteKind::Other,
+                    ..write.clone()
+                }));
+            }
         }
         let created_keys =
             writes.iter().filter(|write| write.is_create()).map(|write| (&write.id, write.birth));

@@ -108,10 +108,15 @@ impl BoardState {
 
     /// The board to which the last task with `id` has left `board`, unless that task is known to be deleted.
     pub fn find_departure(&self, board: BoardId, id: &str) -> Option<BoardId> {
-        let winners = self.slots_with_id(id.as_bytes()).filter_map(|slot| slot.parse().location());
-        winners
-            .filter_map(|winner| winner.to_address())
-            .filter(|to| to.board != board)
+        let departures = self.slots_with_id(id.as_bytes()).filter_map(|slot| {
+            let to = slot.parse().location()?.to_address()?;
+            (to.board != board).then_some((slot.key().birth, to))
+        });
+        let departures = Vec::from_iter(departures);
+        // Births order the tasks that one board has created, whatever the clocks of their moves.
+        (departures.iter())
+            .filter(|(birth, _)| !departures.iter().any(|(other, _)| other.reuses_id_of(*birth)))
+            .map(|(_, to)| to)
             .max()
             .map(|to| to.board)
     }

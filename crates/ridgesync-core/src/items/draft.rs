@@ -10,6 +10,7 @@ use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAM
 use super::merge::find_or_insert;
 use super::reserved_names::{Target, format_counter_marker, is_counter_marker, is_version_marker};
 use super::value::to_str;
+use super::write_stamps::WriteStamps;
 use super::{
     AbsentField, Address, Amount, Birth, Content, Effect, Field, Item, ItemKind, Location, OperationError,
     Slot, StampedField, ValueRef,
@@ -178,17 +179,18 @@ impl<'a> Draft<'a> {
         Ok((!fields.is_empty() || !deltas.is_empty()).then_some(Effect::Update { fields, deltas }))
     }
 
-    /// The delete that writes `stamp`. It keeps the fields that the transaction has set, since a later move can win.
-    pub fn to_delete(&self, stamp: Stamp) -> Effect<'a> {
+    /// The delete that writes `stamps`. It keeps the fields that the transaction has set, since a later move can win.
+    pub fn to_delete(&self, stamps: &WriteStamps<'_>) -> Effect<'a> {
         let written = self.content.fields.iter().filter(|field| field.stamp == self.stamp);
-        let fields: SmallVec<_> =
-            written.map(|field| StampedField::new(field.name, stamp, field.value)).collect();
+        let fields: SmallVec<_> = written
+            .map(|field| StampedField::new(field.name, stamps.get_field_stamp(field.name), field.value))
+            .collect();
         let is_supply = self.kind() == ItemKind::Supply;
         if is_supply || fields.is_empty() {
             return Effect::Delete { is_supply };
         }
         let content = Content { created: self.content.created, fields, ..Content::default() };
-        Effect::Repair { content, locations: smallvec![Location::new(None, stamp)] }
+        Effect::Repair { content, locations: smallvec![Location::new(None, stamps.stamp)] }
     }
 
     /// The source half of the move to `board` of a new task, whose create writes `stamp` there.
@@ -199,10 +201,13 @@ impl<'a> Draft<'a> {
         Effect::MoveOut { to: board, content: Content { absent, ..Content::default() } }
     }
 
-    /// Whether the transaction has set the field `name`.
-    pub fn writes(&self, name: &[u8]) -> bool {
-        let index = self.content.fields.binary_search_by_key(&name, |field| field.name);
-        index.is_ok_and(|index| self.content.fields[index].stamp == self.stamp)
+    /// The names of the fields that the transaction has written, ascending.
+    pub fn list_written_fields(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.content.fields.iter().filter(|field| field.stamp == self.stamp).map(|field| field.name)
+    }
+
+    pub fn has_additions(&self) -> bool {
+        self.counters.values().any(|counter| counter.delta.is_some())
     }
 
     /// Whether the transaction has added to the counter `name`.
@@ -210,13 +215,15 @@ impl<'a> Draft<'a> {
         self.counters.get(name).is_some_and(|counter| counter.delta.is_some())
     }
 
-    /// The source half and the destination half of a move to `board` that writes `stamp`. Absent fields keep their
+    /// The source half and the destination half of a move to `board` that writes `stamps`. Absent fields keep their
     /// addresses.
-    pub fn to_move(&self, board: BoardId, stamp: Stamp) -> [Effect<'a>; 2] {
-        let (mut content, address) = (self.content.clone(), Address { stamp, board });
+    pub fn to_move(&self, board: BoardId, stamps: &WriteStamps<'_>) -> [Effect<'a>; 2] {
+        let (mut content, address) = (self.content.clone(), Address { stamp: stamps.stamp, board });
         for field in &mut content.fields {
-            (field.stamp, field.arrival) =
-                (if field.stamp == self.stamp { stamp } else { field.stamp }, stamp);
+            field.arrival = stamps.stamp;
+            if field.stamp == self.stamp {
+                field.stamp = stamps.get_field_stamp(field.name);
+            }
         }
         let absent =
             content.fields.iter().map(|field| AbsentField { name: field.name, stamp: field.stamp, address });

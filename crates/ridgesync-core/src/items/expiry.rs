@@ -110,6 +110,7 @@ impl Slot {
             incarnation: data.incarnation,
             stated_count: None,
             time: None,
+            field_stamps: Vec::new(),
             facts: None,
             effect: Effect::Repair { content, locations: SmallVec::new() },
         })

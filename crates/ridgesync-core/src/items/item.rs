@@ -175,10 +175,9 @@ impl SlotData<'_> {
     ) -> bool {
         let stamp = operation.get_stamp(entry_stamp);
         let shows_field = |name: &[u8], value| {
-            self.content
-                .fields
-                .iter()
-                .any(|field| (field.name, field.stamp, field.value) == (name, stamp, value))
+            self.content.fields.iter().any(|field| {
+                (field.name, field.value) == (name, value) && operation.has_written(field, entry_stamp)
+            })
         };
         let has_won = self.location().is_some_and(|key| (key.board, key.stamp) == (Some(board), stamp));
         operation.key() == self.key()

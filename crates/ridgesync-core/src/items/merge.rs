@@ -8,7 +8,6 @@ use smallvec::{Array, SmallVec};
 use super::encoding::Element;
 use super::{
     Amount, Birth, Content, Counter, Effect, Field, Location, SliceOperation, SlotData, SlotDifference,
-    StampedField,
 };
 use crate::{BoardId, Stamp};
 
@@ -220,7 +219,7 @@ impl<'a> SlotData<'a> {
                         ..Counter::default()
                     });
                 }
-                let add_stamp = |field: &Field<'b>| StampedField::new(field.name, stamp, field.value);
+                let add_stamp = |field: &Field<'b>| operation.stamp_field(field, stamp);
                 self.content.merge_fields(board, fields.iter().map(add_stamp))
             }
             effect => effect.content().is_some_and(|content| self.content.merge(board, content)),

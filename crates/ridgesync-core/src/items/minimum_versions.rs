@@ -131,8 +131,7 @@ impl<'a> SlotData<'a> {
         content.created = self.content.created;
         let (item, birth, incarnation, mut bytes) = (self.id, self.birth, self.incarnation, Vec::new());
         let effect = Effect::Repair { content, locations };
-        SliceOperation { item, birth, incarnation, stated_count: None, time: None, facts: None, effect }
-            .write(&mut bytes);
+        SliceOperation { item, birth, incarnation, effect, ..SliceOperation::default() }.write(&mut bytes);
         bytes
     }
 }

@@ -51,6 +51,7 @@ mod unjoined_copies;
 mod unlogged;
 mod value;
 mod void_versions;
+mod write_stamps;
 
 pub use self::blob_reference::{BlobHash, BlobReference, MAX_BLOB_SIZE};
 pub(crate) use board::strip_suffix;
@@ -92,14 +93,16 @@ pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_
 pub(crate) use sealed_text::select_repeated_part;
 pub use sealed_text::{SEALED_IDENTITY_LENGTH, SEALED_PREFIX};
 pub use slice::{
-    Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
+    Amount, Effect, FieldStamp, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids,
+    validate_slice,
 };
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
 pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
 pub use task_index::{Inconsistencies, TaskIndex};
-pub use transaction::{build_slices, build_slices_at, build_slices_with_bounds};
+pub(crate) use transaction::build_slices_with_bounds;
+pub use transaction::{build_slices, build_slices_at};
 pub(crate) use translation::{
     Evidence, Reattribution, SharedIdSearch, Verdict, Verdicts, find_reattributions,
     has_untranslated_operation,
@@ -107,3 +110,4 @@ pub(crate) use translation::{
 pub use translation::{OperationFilter, ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
 pub(crate) use void_versions::{build_undeletion, find_overruled_delete};
+pub(crate) use write_stamps::CommitTime;

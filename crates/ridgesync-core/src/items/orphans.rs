@@ -128,6 +128,7 @@ pub fn build_orphan_repair(
         incarnation: data.incarnation,
         stated_count: None,
         time: Some(WriteTime { wall_s, stamp: SUBSTITUTE_CREATE_STAMP }),
+        field_stamps: Vec::new(),
         facts: None,
         effect: Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() },
     };

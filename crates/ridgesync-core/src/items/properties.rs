@@ -12,8 +12,8 @@ use super::board::strip_suffix;
 use super::limits::MAX_VALUE_LENGTH;
 use super::value::to_str;
 use super::{
-    Birth, BoardState, Conflict, Content, Effect, Field, SliceOperation, Slot, StampedField, ValueRef,
-    WriteTime,
+    Birth, BoardState, CommitTime, Conflict, Content, Effect, Field, FieldStamp, SliceOperation, Slot,
+    StampedField, ValueRef, WriteTime,
 };
 use crate::{BoardSet, Stamp};
 
@@ -125,12 +125,25 @@ fn build_slice<'a>(
     let mut fields: SmallVec<[Field<'_>; 6]> = fields.collect();
     fields.sort_unstable_by_key(|field| field.name);
     fields.dedup_by_key(|field| field.name);
-    let time = (wall_s < stamp.seconds()).then(|| {
-        let overwritten =
-            state.list_properties("").filter(|old| fields.iter().any(|new| new.name == old.name));
-        let latest = overwritten.map(|field| field.stamp).max().unwrap_or_default();
-        WriteTime { wall_s, stamp: latest.follow_at(wall_s).min(stamp) }
-    });
+    let commit_time = CommitTime::without_bounds(stamp, wall_s);
+    let (mut time, mut field_stamps) = (None, Vec::new());
+    if commit_time.is_ahead() {
+        let old_stamps =
+            HashMap::<_, _>::from_iter(state.list_properties("").map(|old| (old.name, old.stamp)));
+        // A label has one stamp, and the fingerprints belong to their closing.
+        let is_label = |name: &[u8]| {
+            [NAME_FIELD, CLOSED_FIELD].contains(&name) || BoardUpdate::is_fingerprint_field(name)
+        };
+        let get_old_stamp = |name| old_stamps.get(name).copied().unwrap_or_default();
+        let names = fields.iter().map(|field| field.name);
+        let label = names.clone().filter(|name| is_label(name)).map(get_old_stamp).max();
+        let others = names.filter(|name| !is_label(name));
+        let stamps = commit_time.choose_stamps(
+            label,
+            others.map(|name| FieldStamp { name, stamp: get_old_stamp(name) }).collect(),
+        );
+        (time, field_stamps) = (Some(WriteTime { wall_s, stamp: stamps.stamp }), stamps.fields);
+    }
     let (effect, mut slice) = (Effect::Update { fields, deltas: SmallVec::new() }, Vec::new());
     SliceOperation {
         item: PROPERTIES_ID,
@@ -138,6 +151,7 @@ fn build_slice<'a>(
         incarnation: Stamp::ZERO,
         stated_count: None,
         time,
+        field_stamps,
         facts: None,
         effect,
     }

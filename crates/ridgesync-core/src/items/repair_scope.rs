@@ -138,6 +138,7 @@ impl<'a> RepairScope<'a> {
                     incarnation,
                     stated_count: None,
                     time: None,
+                    field_stamps: Vec::new(),
                     facts: None,
                     effect,
                 },

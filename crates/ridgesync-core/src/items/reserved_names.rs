@@ -31,9 +31,9 @@ const COUNTER_PREFIX: &[u8] = b"\0counter:";
 /// The hexadecimal digits of a board in a name.
 const BOARD_LENGTH: usize = 16;
 
-/// What a minimum version applies to.
+/// A register of an item, such as the one that a minimum version applies to.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Target<'a> {
+pub(crate) enum Target<'a> {
     Location,
     Field(&'a [u8]),
 }

@@ -379,9 +379,9 @@ pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<I
     };
     let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
     let is_from_client = is_write_back(logged) || !operation.effect.is_maintenance();
-    (written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)))
-        .chain(carried)
-        .map(move |field| Version { field, is_original: is_from_client && field.stamp == stamp })
+    (written.iter().map(move |field| operation.stamp_field(field, stamp))).chain(carried).map(move |field| {
+        Version { field, is_original: is_from_client && operation.has_written(&field, stamp) }
+    })
 }
 
 #[cfg(test)]
@@ -428,6 +428,7 @@ mod tests {
                 incarnation: Stamp::ZERO,
                 stated_count,
                 time: None,
+                field_stamps: Vec::new(),
                 facts: None,
                 effect,
             }

@@ -7,7 +7,7 @@ use super::encoding::{
 };
 use super::facts::FACTS_KIND;
 use super::value::to_str;
-use super::{Address, Birth, Content, Field, ItemKey, Location, OperationFacts, Tallies};
+use super::{Address, Birth, Content, Field, ItemKey, Location, OperationFacts, StampedField, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, EntryRef, Stamp};
 
@@ -18,6 +18,9 @@ const HAS_BIRTH: u8 = 32;
 /// The deltas of a create, or the addresses of a payload, follow.
 const HAS_EXTENSION: u8 = 64;
 const HAS_TIME: u8 = 128;
+
+/// In the wall time of a [`WriteTime`], which is below it.
+const HAS_FIELD_STAMPS: u64 = 1 << 63;
 
 /// The effect of one entry on one slot. Any combination of the members has an encoding.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -33,6 +36,8 @@ pub struct SliceOperation<'a> {
     pub stated_count: Option<u64>,
     /// Set unless the entry's stamp has the author's wall time, and in a request that may be a retry.
     pub time: Option<WriteTime>,
+    /// The fields that it writes with another stamp than that of `time`, ascending by name. Empty without a `time`.
+    pub field_stamps: Vec<FieldStamp<'a>>,
     /// `None` for a repair, and for an operation of a release before 0.6.
     pub facts: Option<OperationFacts>,
     /// What changes.
@@ -45,6 +50,15 @@ pub struct WriteTime {
     /// The author's wall clock, in Unix seconds. It is equal for all operations of an entry.
     pub wall_s: u64,
     /// The stamp that the operation writes, which is at most the entry's.
+    pub stamp: Stamp,
+}
+
+/// The stamp that an operation writes to one field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FieldStamp<'a> {
+    /// UTF-8.
+    pub name: &'a [u8],
+    /// At most the entry's stamp.
     pub stamp: Stamp,
 }
 
@@ -110,10 +124,39 @@ impl<'a> SliceOperation<'a> {
         ItemKey { id: self.item, birth: self.birth }
     }
 
-    /// The stamp that the operation writes, if its entry has `entry_stamp`.
+    /// The stamp that the operation writes to the location and the counters, if its entry has `entry_stamp`.
     #[inline]
     pub fn get_stamp(&self, entry_stamp: Stamp) -> Stamp {
         self.time.map_or(entry_stamp, |time| time.stamp)
+    }
+
+    /// The stamp that the field `name` has if the operation writes it. A field that a move only copies has another.
+    #[inline]
+    pub fn get_field_stamp(&self, name: &[u8], entry_stamp: Stamp) -> Stamp {
+        match self.field_stamps.binary_search_by_key(&name, |field| field.name) {
+            Ok(index) => self.field_stamps[index].stamp,
+            Err(_) => self.get_stamp(entry_stamp),
+        }
+    }
+
+    /// Every stamp that the operation writes, starting with [`SliceOperation::get_stamp`]. It can repeat one.
+    #[inline]
+    pub fn list_stamps(&self, entry_stamp: Stamp) -> impl Iterator<Item = Stamp> {
+        let field_stamps =
+            self.field_stamps.iter().map(move |field| self.get_field_stamp(field.name, entry_stamp));
+        std::iter::once(self.get_stamp(entry_stamp)).chain(field_stamps)
+    }
+
+    /// `field`, which the operation writes, with its stamp.
+    #[inline]
+    pub fn stamp_field<'b>(&self, field: &Field<'b>, entry_stamp: Stamp) -> StampedField<'b> {
+        StampedField::new(field.name, self.get_field_stamp(field.name, entry_stamp), field.value)
+    }
+
+    /// Whether the operation has written `field`, which it lists, and does not only carry it.
+    #[inline]
+    pub fn has_written(&self, field: &StampedField<'_>, entry_stamp: Stamp) -> bool {
+        field.stamp == self.get_field_stamp(field.name, entry_stamp)
     }
 
     /// Appends the encoding. A slice is the concatenation of its operations.
@@ -148,8 +191,11 @@ impl<'a> SliceOperation<'a> {
             write_varint(output, value);
         }
         if let Some(WriteTime { wall_s, stamp }) = self.time {
-            write_varint(output, wall_s);
+            write_varint(output, wall_s | if self.field_stamps.is_empty() { 0 } else { HAS_FIELD_STAMPS });
             write_stamp(output, stamp, Stamp::from_seconds(wall_s));
+            if !self.field_stamps.is_empty() {
+                write_list(output, &self.field_stamps, Stamp::from_seconds(wall_s));
+            }
         }
         match &self.effect {
             Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
@@ -186,10 +232,16 @@ impl<'a> SliceOperation<'a> {
     /// Overwrites every member. A loop saves the moves of this large value.
     #[inline]
     pub(crate) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
-        let OperationHeader { head, item, birth, incarnation, stated_count, time, facts } =
+        let OperationHeader { head, item, birth, incarnation, stated_count, time, has_field_stamps, facts } =
             OperationHeader::read(reader)?;
         (self.item, self.birth, self.incarnation) = (item, birth, incarnation);
         (self.stated_count, self.time, self.facts) = (stated_count, time, facts);
+        self.field_stamps.clear();
+        if let Some(time) = time.filter(|_| has_field_stamps) {
+            for _ in 0..reader.read_varint()? {
+                self.field_stamps.push(FieldStamp::read(Stamp::from_seconds(time.wall_s), reader)?);
+            }
+        }
         let (effect, zero) = (&mut self.effect, Stamp::ZERO);
         match head & KIND_MASK {
             0 => {
@@ -249,6 +301,7 @@ impl<'a> SliceOperation<'a> {
     /// Checks text, limits and order.
     pub fn is_valid(&self) -> bool {
         is_valid_id(self.item)
+            && is_valid_list(&self.field_stamps)
             && self.effect.content().is_none_or(Content::is_valid)
             && match &self.effect {
                 Effect::Create { fields, counters, deltas } => {
@@ -269,6 +322,8 @@ struct OperationHeader<'a> {
     incarnation: Stamp,
     stated_count: Option<u64>,
     time: Option<WriteTime>,
+    /// Whether that list follows the header.
+    has_field_stamps: bool,
     facts: Option<OperationFacts>,
 }
 
@@ -285,12 +340,35 @@ impl<'a> OperationHeader<'a> {
         let incarnation =
             Stamp::from_bits(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
         let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
-        let mut time = None;
+        let (mut time, mut has_field_stamps) = (None, false);
         if head & HAS_TIME != 0 {
-            let wall_s = reader.read_varint()?;
+            let flagged_s = reader.read_varint()?;
+            let wall_s = flagged_s & !HAS_FIELD_STAMPS;
+            has_field_stamps = flagged_s != wall_s;
             time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
         }
-        Ok(Self { head, item, birth, incarnation, stated_count, time, facts })
+        Ok(Self { head, item, birth, incarnation, stated_count, time, has_field_stamps, facts })
+    }
+}
+
+impl<'a> Element<'a> for FieldStamp<'a> {
+    type Key = &'a [u8];
+
+    fn key(&self) -> &'a [u8] {
+        self.name
+    }
+
+    fn write(&self, base: Stamp, output: &mut Vec<u8>) {
+        write_prefixed(output, self.name);
+        write_stamp(output, self.stamp, base);
+    }
+
+    fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        Ok(Self { name: reader.read_prefixed()?, stamp: read_stamp(reader, base)? })
+    }
+
+    fn is_valid(&self) -> bool {
+        is_valid_name(self.name)
     }
 }
 

@@ -115,7 +115,7 @@ impl StampBounds {
         for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
             let stamp = match &operation.effect {
                 Effect::Repair { content, locations } => find_greatest_stamp(content, locations),
-                _ => operation.get_stamp(entry.stamp),
+                _ => operation.list_stamps(entry.stamp).max().unwrap_or_default(),
             };
             self.raise_bound(operation.key(), stamp);
         }

@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLimits};
-use super::reserved_names::Target;
 use super::value::to_str;
+use super::write_stamps::{CommitTime, WriteStamps};
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, OperationFacts, SliceOperation,
     Slot, SlotData, Value, ValueRef, WriteTime,
@@ -35,18 +35,16 @@ pub fn build_slices_at(
     stamp: Stamp,
     wall_s: u64,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    build_slices_with_bounds(boards, operations, (stamp, wall_s), (&|_| stamp, Stamp::ZERO))
+    build_slices_with_bounds(boards, operations, CommitTime::without_bounds(stamp, wall_s))
 }
 
-/// Like [`build_slices_at`]. For an item's key, `get_bound` returns an upper bound on the stamps that the transaction's
-/// causal past has written to it on any board, and that its slot lacks. `released` is the latest stamp of an earlier release.
-pub fn build_slices_with_bounds(
+/// Like [`build_slices_at`], with the bounds of `time` on the stamps that other boards have.
+pub(crate) fn build_slices_with_bounds(
     boards: &BoardMap,
     operations: &[Operation],
-    (stamp, wall_s): (Stamp, u64),
-    (get_bound, released): (&dyn Fn(ItemKey<'_>) -> Stamp, Stamp),
+    time: CommitTime<'_>,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-    fold_operations(boards, operations, (stamp, wall_s), (get_bound, released), SizeLimits::Standard)
+    fold_operations(boards, operations, time, SizeLimits::Standard)
 }
 
 impl SizeLimits {
@@ -57,15 +55,14 @@ impl SizeLimits {
         operations: &[Operation],
         stamp: Stamp,
     ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
-        fold_operations(boards, operations, (stamp, stamp.seconds()), (&|_| stamp, Stamp::ZERO), self)
+        fold_operations(boards, operations, CommitTime::without_bounds(stamp, stamp.seconds()), self)
     }
 }
 
 fn fold_operations(
     boards: &BoardMap,
     operations: &[Operation],
-    (stamp, wall_s): (Stamp, u64),
-    (get_bound, released): (&dyn Fn(ItemKey<'_>) -> Stamp, Stamp),
+    time: CommitTime<'_>,
     limits: SizeLimits,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
@@ -74,15 +71,7 @@ fn fold_operations(
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
     let marker_names = vec![OnceCell::new(); operations.len()];
-    let mut transaction = Transaction {
-        boards,
-        stamp,
-        wall_s,
-        get_bound,
-        released,
-        items: Vec::new(),
-        indices: BTreeMap::new(),
-    };
+    let mut transaction = Transaction { boards, time, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
         let (board, id) = operation.target();
         if id.is_empty() {
@@ -118,11 +107,7 @@ fn fold_operations(
 /// The state after the operations so far.
 struct Transaction<'a> {
     boards: &'a BoardMap,
-    stamp: Stamp,
-    wall_s: u64,
-    /// See [`build_slices_with_bounds`].
-    get_bound: &'a dyn Fn(ItemKey<'_>) -> Stamp,
-    released: Stamp,
+    time: CommitTime<'a>,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -156,7 +141,7 @@ impl<'a> Transaction<'a> {
                 {
                     return Err(OperationError::ItemExists { board, item: id.into() });
                 }
-                let mut draft = Box::new(Draft::new(id, self.stamp));
+                let mut draft = Box::new(Draft::new(id, self.time.stamp));
                 for (name, value) in fields {
                     draft.set_field(name, value.as_ref())?;
                 }
@@ -204,7 +189,7 @@ impl<'a> Transaction<'a> {
     fn find_item(&mut self, board: BoardId, id: &'a str) -> Option<usize> {
         let index = *self.indices.entry((board, id)).or_insert_with(|| {
             let slot = self.boards.get(&board)?.get_slot(id.as_bytes())?;
-            let draft = Box::new(Draft::from_slot(id, self.stamp, slot));
+            let draft = Box::new(Draft::from_slot(id, self.time.stamp, slot));
             let source = Some((board, slot));
             self.items.push(OpenItem {
                 id: to_str(slot.id_bytes()),
@@ -278,8 +263,9 @@ impl<'a> Transaction<'a> {
         effects: &mut Vec<(BoardId, SliceOperation<'a>)>,
     ) -> Result<(), OperationError> {
         let draft = &item.draft;
-        let time = self.choose_time(item);
-        let stamp = time.map_or(self.stamp, |time| time.stamp);
+        let stamps = self.choose_stamps(item);
+        let stamp = stamps.stamp;
+        let time = self.time.is_ahead().then_some(WriteTime { wall_s: self.time.wall_s, stamp });
         let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {
             let stated_count = match (&effect, self.get_slot(board, key)) {
                 (Effect::Update { .. }, _) => None,
@@ -312,6 +298,7 @@ impl<'a> Transaction<'a> {
                     incarnation,
                     stated_count,
                     time,
+                    field_stamps: stamps.fields.clone(),
                     facts,
                     effect,
                 },
@@ -320,12 +307,12 @@ impl<'a> Transaction<'a> {
         if let Some((source, slot)) = item.source {
             let key = slot.key();
             match item.board {
-                None => add_effect(source, key, draft.to_delete(stamp)),
+                None => add_effect(source, key, draft.to_delete(&stamps)),
                 Some(board) if board == source => {
                     draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
                 }
                 Some(board) => {
-                    let [departure, arrival] = draft.to_move(board, stamp);
+                    let [departure, arrival] = draft.to_move(board, &stamps);
                     add_effect(source, key, departure);
                     add_effect(board, key, arrival);
                 }
@@ -345,40 +332,14 @@ impl<'a> Transaction<'a> {
         Ok(())
     }
 
-    /// The time of the operations on `item`, if it differs from the transaction's stamp. Its stamp is the wall time,
-    /// unless it must follow a later one.
-    fn choose_time(&self, item: &OpenItem<'a>) -> Option<WriteTime> {
-        let wall_s = Some(self.wall_s).filter(|wall_s| *wall_s < self.stamp.seconds())?;
-        let overwritten = item.source.map_or(Stamp::ZERO, |(source, slot)| {
-            let data = slot.parse();
-            let is_staying = item.board == Some(source);
-            let has_moved = data.has_moved(source);
-            // The transaction may follow an edit or a move that is still on one of the task's other boards.
-            let bound = if has_moved && item.draft.kind() == ItemKind::Task {
-                (self.get_bound)(data.key())
-            } else {
-                Stamp::ZERO
-            };
-            let is_overwritten = |name| match Target::parse(name) {
-                Some(Target::Field(name)) => item.draft.writes(name),
-                _ => item.draft.writes(name),
-            };
-            let fields =
-                data.content.registers(source).filter(|field| !is_staying || is_overwritten(field.name));
-            // A board orders the departures of all tasks with one id by their stamps.
-            let namesakes = self.boards[&source].slots_with_id(data.id).filter(|_| !is_staying);
-            let keys = namesakes.flat_map(|slot| slot.parse().locations).map(|key| key.stamp);
-            // A count below zero may be accepted up to the stamp of its last addition.
-            let counters = data
-                .counters
-                .iter()
-                .filter(|counter| counter.value() < 0 && item.draft.adds_to(counter.name));
-            (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
-                .fold(bound, Stamp::max)
-        });
-        let overwritten =
-            overwritten.raise_to_released_position(self.released, wall_s).max(Stamp::ABOVE_IMPORTS);
-        Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
+    fn choose_stamps(&self, item: &OpenItem<'a>) -> WriteStamps<'a> {
+        match item.source {
+            _ if !self.time.is_ahead() => WriteStamps::from_stamp(self.time.stamp),
+            None => WriteStamps::from_stamp(self.time.follow_stamp(Stamp::ZERO)),
+            Some((board, slot)) => {
+                self.time.choose_item_stamps((board, &slot.parse()), &item.draft, item.board != Some(board))
+            }
+        }
     }
 
     fn get_slot(&self, board: BoardId, key: ItemKey<'_>) -> Option<&'a Slot> {
@@ -397,15 +358,5 @@ impl<'a> Transaction<'a> {
             .filter(|birth| birth.with_generation(0) == first && !birth.is_from_earlier_release());
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
-    }
-}
-
-impl SlotData<'_> {
-    /// Whether this slot on `board` shows that its task has a slot on another board. A move in the transaction of the create
-    /// has the stamp of that create.
-    fn has_moved(&self, board: BoardId) -> bool {
-        self.birth.board().is_some_and(|first| first != board)
-            || self.locations.iter().any(|key| key.stamp != self.content.created || key.board != Some(board))
-            || !self.lost_moves.is_empty()
     }
 }

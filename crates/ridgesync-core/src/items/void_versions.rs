@@ -20,7 +20,7 @@ impl SliceOperation<'_> {
         entry_stamp: Stamp,
         void_stamp: Stamp,
     ) {
-        let own_stamp = self.get_stamp(entry_stamp);
+        let own_stamps = Vec::from_iter(self.list_stamps(entry_stamp));
         self.birth = birth;
         if !matches!(self.effect, Effect::Delete { .. }) {
             self.incarnation = incarnation;
@@ -34,7 +34,7 @@ impl SliceOperation<'_> {
         if let Effect::MoveOut { content, .. } | Effect::MoveIn { content } | Effect::Repair { content, .. } =
             &mut self.effect
         {
-            let is_kept = |stamp: Stamp| stamp >= void_stamp || stamp == own_stamp;
+            let is_kept = |stamp: Stamp| stamp >= void_stamp || own_stamps.contains(&stamp);
             content.created = Stamp::ZERO;
             content.fields.retain(|field| is_kept(field.stamp));
             content.absent.retain(|field| is_kept(field.stamp));
@@ -44,9 +44,9 @@ impl SliceOperation<'_> {
     /// Removes the versions with `void_stamps` from this operation, which is on `board` in an entry with `entry_stamp`. The values
     /// that those had overwritten are then stranded, so an ordinary repair carries them.
     pub(crate) fn remove_void_versions(&mut self, board: BoardId, entry_stamp: Stamp, void_stamps: &[Stamp]) {
-        // A version with the operation's own stamp is no copy.
-        let own_stamp = self.get_stamp(entry_stamp);
-        let is_void = |stamp: Stamp| stamp != own_stamp && void_stamps.contains(&stamp);
+        // A version with a stamp of the operation itself is no copy.
+        let own_stamps = Vec::from_iter(self.list_stamps(entry_stamp));
+        let is_void = |stamp: Stamp| !own_stamps.contains(&stamp) && void_stamps.contains(&stamp);
         // The author's count can include void slices.
         self.stated_count = None;
         // The copy that counts has probably brought the task here instead, so this departure ends every lower arrival.
@@ -174,6 +174,7 @@ mod tests {
                 incarnation: Stamp::ZERO,
                 stated_count: None,
                 time: None,
+                field_stamps: Vec::new(),
                 facts: None,
                 effect: Effect::Repair { content, locations: Default::default() },
             };

@@ -13,7 +13,7 @@ use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{BoardUpdate, Operation, build_slices_with_bounds};
+use crate::items::{BoardUpdate, CommitTime, Operation, build_slices_with_bounds};
 use crate::state::{DirectoryEvent, KeepRule, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
@@ -133,12 +133,13 @@ impl<S: Store> Replica<S> {
                     return Err(ReplicaError::BoardClosed(board));
                 }
             }
-            Ok(build_slices_with_bounds(
-                &state.select_client_boards(),
-                operations,
-                (stamp, now.wall_s),
-                (&|key| future_stamps.get_bound(key), state.remote().archived_bounds().bounds.released()),
-            )?)
+            let time = CommitTime {
+                stamp,
+                wall_s: now.wall_s,
+                get_bound: &|key, _| future_stamps.get_bound(key),
+                released: state.remote().archived_bounds().bounds.released(),
+            };
+            Ok(build_slices_with_bounds(&state.select_client_boards(), operations, time)?)
         })
     }
 

@@ -92,8 +92,7 @@ fn encode_repair(
     let content = Content { created: slot.content.created, fields: fields.collect(), ..Content::default() };
     let (effect, mut slice) = (Effect::Repair { content, locations: locations.into() }, Vec::new());
     let (item, birth, incarnation) = (slot.id, slot.birth, slot.incarnation);
-    SliceOperation { item, birth, incarnation, stated_count: None, time: None, facts: None, effect }
-        .write(&mut slice);
+    SliceOperation { item, birth, incarnation, effect, ..SliceOperation::default() }.write(&mut slice);
     boards.iter().map(|&board| (board, slice.clone())).collect()
 }
 

@@ -53,6 +53,7 @@ pub fn build_released_repair(boards: &BoardMap) -> Slices {
         incarnation: Stamp::ZERO,
         stated_count: None,
         time: None,
+        field_stamps: Vec::new(),
         facts: None,
         effect,
     }

@@ -745,8 +745,7 @@ fn the_tombstones_of_an_expiry_by_release_0_4_are_no_lost_versions() {
         Content { created: slot.content.created, fields: fields.into_iter().collect(), ..Content::default() };
     let (effect, mut slice) = (Effect::Repair { content, locations: Default::default() }, Vec::new());
     let (item, birth, incarnation) = (slot.id, slot.birth, slot.incarnation);
-    SliceOperation { item, birth, incarnation, stated_count: None, time: None, facts: None, effect }
-        .write(&mut slice);
+    SliceOperation { item, birth, incarnation, effect, ..SliceOperation::default() }.write(&mut slice);
     let dot = Dot::new(WriterId::new(DeviceId(9), 1), 1);
     let expiry = Entry::new(dot, stamp.successor(), Some(&[deleted]), [(board, &slice[..])]);
     apply_deliveries(&mut fleet.replicas[ARCHIVE], vec![Delivery::Entries(vec![expiry])], fleet.now).unwrap();

@@ -160,7 +160,9 @@ impl<'a> UnexplainedEffects<'a> {
 
     /// Removes the effects of `operation`, which writes `stamp`, and the writes that it is known to follow.
     fn remove_operation(&mut self, stamp: Stamp, operation: &SliceOperation<'_>) {
-        for stamp in list_moved_fields(operation).iter().map(|field| field.stamp).chain([stamp]) {
+        for stamp in
+            list_moved_fields(operation).iter().map(|field| field.stamp).chain(operation.list_stamps(stamp))
+        {
             self.stamps.remove(&stamp);
         }
         if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } = &operation.effect {
@@ -173,9 +175,12 @@ impl<'a> UnexplainedEffects<'a> {
     }
 
     /// Removes the create and the last move if they are below `stamp`, since neither then follows the write of `stamp`.
-    /// A `set` or an `add` from a slow clock can follow a write and have a lower stamp.
+    /// A `set` or an `add` from a slow clock can follow a write and have a lower stamp, and so can a move that has carried it.
     fn remove_arrivals(&mut self, data: &SlotData<'_>, stamp: Stamp) {
-        let arrivals = data.location().map(|key| key.stamp).into_iter().chain([data.content.created]);
+        let has_carried =
+            |key: Stamp| data.content.fields.iter().any(|field| (field.stamp, field.arrival) == (stamp, key));
+        let last_move = data.location().map(|key| key.stamp).filter(|key| !has_carried(*key));
+        let arrivals = last_move.into_iter().chain([data.content.created]);
         for arrival in arrivals.filter(|arrival| *arrival < stamp) {
             self.stamps.remove(&arrival);
         }

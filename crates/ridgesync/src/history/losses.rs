@@ -68,9 +68,10 @@ pub(super) fn mark_losses(
                 Some(winner) if ancestors[winner.change_index].contains(write.change_index) => {}
                 Some(winner) => candidates.push((write, winner.change_index)),
                 None => {
-                    let ItemChange { change, write_stamp, .. } = &mut changes[write.change_index];
-                    change.is_loss_undetermined |= !(coverage.has_earlier && coverage.has_later)
-                        && find_shown_stamp(lineages, *lineage, register) != Some(*write_stamp);
+                    let stamp = changes[write.change_index].get_stamp(register);
+                    changes[write.change_index].change.is_loss_undetermined |= !(coverage.has_earlier
+                        && coverage.has_later)
+                        && find_shown_stamp(lineages, *lineage, register) != Some(stamp);
                 }
             }
         }
@@ -138,7 +139,7 @@ fn find_proven_ancestors(
 ) -> Vec<FixedBitSet> {
     let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
     let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
-    for (index, ItemChange { change, items, write_stamp, moved_fields, .. }) in changes.iter().enumerate() {
+    for (index, ItemChange { change, items, moved_fields, .. }) in changes.iter().enumerate() {
         let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
         let mut destinations = Vec::new();
         for (operation, &(lineage, _)) in change.ops.iter().zip(items) {
@@ -155,9 +156,11 @@ fn find_proven_ancestors(
             }
         }
         destinations.into_iter().for_each(|slot| arrivals.entry(slot).or_default().push(index));
-        for (register, stamp, _) in moved_fields.iter().filter(|(_, stamp, _)| stamp < write_stamp) {
+        for (register, stamp, _) in
+            moved_fields.iter().filter(|(key, stamp, _)| *stamp != changes[index].get_stamp(&key.1))
+        {
             let writes = registers.get(register).map_or(&[][..], Vec::as_slice);
-            let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
+            let get_stamp = |write: &Write| changes[write.change_index].get_stamp(&register.1);
             let start = writes.partition_point(|write| get_stamp(write) < *stamp);
             if let [write] = &writes[start..writes.partition_point(|write| get_stamp(write) <= *stamp)]
                 && write.change_index < index

@@ -252,9 +252,8 @@ fn push_operations(
                 item: find_shown_id(view, source, operation),
                 to: board,
             });
-            let fields = list_moved_fields(operation)
-                .iter()
-                .filter(|field| field.stamp == operation.get_stamp(entry.stamp));
+            let fields =
+                list_moved_fields(operation).iter().filter(|field| operation.has_written(field, entry.stamp));
             written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
         }
         Effect::Repair { content, .. } if operation.effect.is_delete() => {

@@ -29,15 +29,15 @@ pub(super) struct OverridingEntries {
 impl OverridingEntries {
     pub(super) fn new(page: &[ItemChange]) -> Self {
         let page_stamps = collect_registers(page).into_iter().map(|(key, writes)| {
-            (key, writes.iter().map(|write| page[write.change_index].write_stamp).collect())
+            let stamps = writes.iter().map(|write| page[write.change_index].get_stamp(&key.1)).collect();
+            (key, stamps)
         });
         Self { page_stamps: page_stamps.collect(), by_reason: BTreeMap::new(), ties: Vec::new() }
     }
 
     /// Considers `entry`, which `change` describes.
     pub(super) fn observe_entry(&mut self, entry: &Entry, change: ItemChange) {
-        let stamp = change.write_stamp;
-        let mut select_entry = |reason, is_better: fn(&Stamp, &Stamp) -> bool| {
+        let mut select_entry = |reason, stamp, is_better: fn(&Stamp, &Stamp) -> bool| {
             let (best_stamp, entries) = self.by_reason.entry(reason).or_insert((stamp, Vec::new()));
             if is_better(&stamp, best_stamp) {
                 (*best_stamp, *entries) = (stamp, Vec::new());
@@ -50,20 +50,23 @@ impl OverridingEntries {
             if self.page_stamps.get(key).is_some_and(|stamps| stamps.contains(field_stamp)) {
                 select_entry(
                     Reason::LastMove(key.clone(), *field_stamp, serde_json::json!(value).to_string()),
+                    change.write_stamp,
                     Stamp::gt,
                 );
             }
         }
-        for (key, writes) in collect_registers(&[change]) {
+        for (key, writes) in collect_registers(std::slice::from_ref(&change)) {
+            let stamp = change.get_stamp(&key.1);
             if key.1 == Register::Location {
                 select_entry(
                     Reason::LastLocation(key.0, writes.iter().any(|write| write.value.is_none())),
+                    stamp,
                     Stamp::gt,
                 );
             }
             match self.page_stamps.get(&key).and_then(|stamps| stamps.range(..=stamp).next_back()) {
                 Some(&page_stamp) if page_stamp < stamp => {
-                    select_entry(Reason::NextWrite(key, page_stamp), Stamp::lt)
+                    select_entry(Reason::NextWrite(key, page_stamp), stamp, Stamp::lt)
                 }
                 Some(_) => self.ties.push(entry.clone()),
                 None => {}

@@ -15,8 +15,9 @@ pub(super) struct ItemChange {
     pub change: HistoryChange,
     /// For each of `change.ops`, the lineage and the birth of its item.
     pub items: Vec<(Birth, Birth)>,
-    /// The stamp that the change writes, which decides its conflicts.
+    /// The stamp that the change writes to the location, and to each field that `field_stamps` lacks.
     pub write_stamp: Stamp,
+    field_stamps: BTreeMap<String, Stamp>,
     /// The incarnation of the item without a birth that the change writes. A greater one replaces all values.
     pub incarnation: Option<Stamp>,
     /// Each field that a move carried, with the stamp of its write and its value.
@@ -52,9 +53,13 @@ impl ItemChange {
         let items =
             slots.into_iter().filter_map(|slot| Some((lineages.get_lineage(slot)?, slot.1))).collect();
         let (mut write_stamp, mut incarnation, mut moved_fields) = (entry.stamp, None, Vec::new());
+        let mut field_stamps = BTreeMap::new();
         for (board, operation) in list_edits(entry, |_| true) {
             let Some(lineage) = get_lineage(board, &operation) else { continue };
             write_stamp = operation.get_stamp(entry.stamp);
+            let names = operation.field_stamps.iter().map(|field| field.name);
+            field_stamps
+                .extend(names.map(|name| (copy_text(name), operation.get_field_stamp(name, entry.stamp))));
             if operation.birth == Birth::Unknown && !matches!(operation.effect, Effect::Delete { .. }) {
                 incarnation = incarnation.max(Some(operation.incarnation));
             }
@@ -66,7 +71,15 @@ impl ItemChange {
                 ));
             }
         }
-        Self { change, items, write_stamp, incarnation, moved_fields }
+        Self { change, items, write_stamp, field_stamps, incarnation, moved_fields }
+    }
+
+    /// The stamp that the change writes to `register`, which decides its conflicts.
+    pub(super) fn get_stamp(&self, register: &Register) -> Stamp {
+        match register {
+            Register::Field(name) => self.field_stamps.get(name).copied().unwrap_or(self.write_stamp),
+            Register::Location | Register::InitialCount(_) => self.write_stamp,
+        }
     }
 }
 
@@ -142,7 +155,7 @@ pub(super) fn sort_writes(
         let get_incarnation = |write: &Write| changes[write.change_index].incarnation;
         let last_incarnation = writes.iter().filter_map(get_incarnation).max();
         let compute_rank = |write: &Write| {
-            let stamp = changes[write.change_index].write_stamp;
+            let stamp = changes[write.change_index].get_stamp(register);
             // The move that gives a task its birth beats every move and delete of the task without one.
             let has_birth = *register == Register::Location && write.birth != Birth::Unknown;
             let is_shown =

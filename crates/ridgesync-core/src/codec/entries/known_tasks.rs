@@ -185,6 +185,7 @@ impl KnownTask {
                     self.add_visit(board, false);
                 }
                 for field in fields {
+                    let stamp = operation.get_field_stamp(field.name, stamp);
                     self.observe_version((field.name, stamp, field.value), VersionSource::Write, values);
                 }
             }
@@ -192,8 +193,11 @@ impl KnownTask {
                 self.created = content.created;
                 self.add_key(arrival);
                 for field in &content.fields {
-                    let source =
-                        if field.stamp == stamp { VersionSource::Write } else { VersionSource::Move };
+                    let source = if operation.has_written(field, stamp) {
+                        VersionSource::Write
+                    } else {
+                        VersionSource::Move
+                    };
                     self.observe_version((field.name, field.stamp, field.value), source, values);
                 }
             }

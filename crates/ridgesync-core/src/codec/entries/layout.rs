@@ -90,6 +90,8 @@ impl<'a> SourceEntry<'a> {
                         .first()
                         .is_some_and(|first| get_wall_s(&first.operation) != get_wall_s(&operation))
                     || !operation.effect.content().is_none_or(has_one_arrival)
+                    // Only a wrong clock causes them, so they have no model.
+                    || !operation.field_stamps.is_empty()
                 {
                     return false;
                 }
@@ -130,7 +132,8 @@ impl<'a> SourceEntry<'a> {
                         };
                         let content = derive_repair_content(content, locations);
                         let effect = Effect::Repair { content, locations: locations.clone() };
-                        copy.operation == SliceOperation { effect, ..primary.operation }
+                        copy.operation
+                            == SliceOperation { effect, field_stamps: Vec::new(), ..primary.operation }
                     };
                     // Only a copy on a board of the location map can be implied.
                     let copies = locations.iter().filter_map(|key| find_free(key.board?));

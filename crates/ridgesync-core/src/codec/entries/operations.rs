@@ -501,6 +501,7 @@ impl OperationModel {
             incarnation,
             stated_count,
             time: self.time,
+            field_stamps: Vec::new(),
             facts,
             effect: build_effect(),
         };

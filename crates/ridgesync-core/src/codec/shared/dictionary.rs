@@ -317,7 +317,9 @@ impl LaterBoard {
         };
         match effect {
             Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
-                fields.iter().for_each(|field| record_write(field.name, stamp));
+                fields
+                    .iter()
+                    .for_each(|field| record_write(field.name, operation.get_field_stamp(field.name, stamp)));
                 if matches!(effect, Effect::Create { .. }) {
                     record_write(CREATED, stamp);
                 }
@@ -330,7 +332,8 @@ impl LaterBoard {
             Effect::MoveOut { content, .. } => {
                 for field in &content.absent {
                     let write_hash = hash_write(key_hash, field.name, field.stamp);
-                    candidates.writes.push((key_hash, write_hash, field.stamp >= field.address.stamp));
+                    let is_written = field.stamp == operation.get_field_stamp(field.name, stamp);
+                    candidates.writes.push((key_hash, write_hash, is_written));
                 }
             }
             Effect::Delete { .. } => {}

@@ -425,6 +425,7 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
         incarnation: Stamp::ZERO,
         stated_count: None,
         time: None,
+        field_stamps: Vec::new(),
         facts: None,
         effect,
     }

@@ -293,6 +293,7 @@ fn build_correction(
         incarnation: slot.incarnation,
         stated_count: None,
         time: None,
+        field_stamps: Vec::new(),
         facts,
         effect: Effect::Repair { content, locations },
     };

@@ -79,7 +79,7 @@ impl<'a, 'p, 's> Attribution<'a, 'p, 's> {
             for field in list_values(entry.0, operation) {
                 let is_marker = is_identity_marker(field.name);
                 // A move can carry a value whose entry is written off.
-                if field.stamp == operation.get_stamp(entry.0) || is_marker || !history.has_version(&field) {
+                if operation.has_written(&field, entry.0) || is_marker || !history.has_version(&field) {
                     self.version_owners
                         .entry((field.name, field.stamp, field.value))
                         .or_default()

@@ -28,7 +28,8 @@ pub(super) fn identify_phantoms(id: &[u8], entries: &[Entry]) -> BTreeMap<Birth,
                 continue;
             }
             let (task, stamp) = (tasks.entry(operation.birth).or_default(), operation.get_stamp(entry.stamp));
-            let written = list_values(entry.stamp, &operation).filter(|field| field.stamp == stamp);
+            let written =
+                list_values(entry.stamp, &operation).filter(|field| operation.has_written(field, stamp));
             task.versions.extend(written.map(|field| (field.name, field.stamp, field.value)));
             match operation.effect {
                 Effect::Create { .. } if !operation.is_substitute_create() => _ = task.created.insert(stamp),

@@ -218,7 +218,6 @@ pub(super) fn list_values<'a>(
         Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
         _ => &[],
     };
-    let stamp = operation.get_stamp(entry_stamp);
     let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
-    written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)).chain(carried)
+    written.iter().map(move |field| operation.stamp_field(field, entry_stamp)).chain(carried)
 }

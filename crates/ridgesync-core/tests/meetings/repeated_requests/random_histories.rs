@@ -276,14 +276,19 @@ fn collect_writes(entries: &[Entry]) -> BTreeMap<ItemKey<'_>, ItemWrites<'_>> {
             for operation in parse_slice(slice).filter(|operation| operation.item != b"supply") {
                 let (writes, stamp) =
                     (items.entry(operation.key()).or_default(), operation.get_stamp(entry.stamp));
-                let mut insert_field =
-                    |name, value| _ = writes.fields.entry(name).or_default().insert((stamp, value));
+                let mut insert_field = |name, value| {
+                    _ = writes
+                        .fields
+                        .entry(name)
+                        .or_default()
+                        .insert((operation.get_field_stamp(name, stamp), value))
+                };
                 match &operation.effect {
                     Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
                         fields.iter().for_each(|field| insert_field(field.name, field.value))
                     }
                     Effect::MoveIn { content, .. } => {
-                        (content.fields.iter().filter(|field| field.stamp == stamp))
+                        (content.fields.iter().filter(|field| operation.has_written(field, stamp)))
                             .for_each(|field| insert_field(field.name, field.value))
                     }
                     _ => {}
