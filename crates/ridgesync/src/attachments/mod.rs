@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 pub use self::format::AttachmentReader;
 pub(crate) use self::spool::Spool;
-pub(crate) use self::store::{Attachments, DIRECTORY_NAME};
+pub(crate) use self::store::{Attachments, DIRECTORY_NAME, find_damaged_file};
 
 /// The default budget of a tablet or a gateway: 2 GiB. An archive has none.
 pub const DEFAULT_BUDGET_BYTES: u64 = 2 << 30;

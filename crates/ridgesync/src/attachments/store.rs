@@ -1,5 +1,6 @@
 //! The directory of attachments: one file for each, named by its id, and the open requests.
 
+use std::ffi::OsString;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -393,4 +394,21 @@ fn load_entry(path: &Path, is_archive: bool) -> io::Result<Option<(AttachmentId,
         (!is_complete).then(|| Download { progress: Arc::new(progress.into()), ..Download::default() });
     let last_use_s = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
     Ok(Some((AttachmentId(id), Entry { length, flags, last_use_s, download })))
+}
+
+/// The name of the first complete attachment of `data_directory` that has a wrong checksum or length.
+pub(crate) fn find_damaged_file(data_directory: &Path) -> io::Result<Option<OsString>> {
+    let directory = data_directory.join(DIRECTORY_NAME);
+    if !directory.exists() {
+        return Ok(None);
+    }
+    for file in fs::read_dir(directory)? {
+        let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
+        if let Some((id, Entry { length, download: None, .. })) = load_entry(&path, false)?
+            && (AttachmentFile { file: File::open(&path)?, id, length }).verify_chunks(0..length)? < length
+        {
+            return Ok(Some(name));
+        }
+    }
+    Ok(None)
 }

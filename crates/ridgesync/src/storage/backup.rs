@@ -1,9 +1,9 @@
 //! A verified copy of a data directory, whose node may be running in this process or in another.
 //!
-//! The files are copied in the order of their writes, reversed: `commit-count`, the mirror, the database, and then those that
+//! The files are copied in the order of their writes, reversed: those that await a recovery, `commit-count`, the mirror, the database, and then those that
 //! the database refers to. So the copy is a directory that a power loss could have left.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -17,21 +17,22 @@ use crate::files::{
     sync_directory, sync_parent_directory,
 };
 use crate::identity::IDENTITY_FILE_NAME;
-use crate::{DeviceInfo, DiskStore, Error, Result, read_device_info};
+use crate::{DeviceInfo, DiskStore, Error, Result, attachments, read_device_info};
 
 /// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
-const OMITTED_PREFIXES: [&str; 10] = [
+const OMITTED_PREFIXES: [&str; 8] = [
     "api-address",
     "board-mirror",
     "history-index",
     "lineage",
     "lock",
     "lost+found",
-    "pending-salvage",
     "quarantine",
     "salvage",
-    "unread-mirror",
 ];
+
+/// Prefixes of the names whose acknowledged transactions the database has yet to get.
+const UNRECOVERED_PREFIXES: [&str; 2] = ["pending-salvage", "unread-mirror"];
 
 /// What [`create_backup`] has written.
 #[derive(Clone, Debug, Serialize)]
@@ -44,7 +45,7 @@ pub struct BackupReport {
 }
 
 /// Writes a data directory with every write that `data_directory` had acknowledged at the call, and verifies each checksum
-/// of its store. The node keeps running, if it does. `on_progress` gets the copied and the total bytes of the database.
+/// of its store and its attachments. The node keeps running, if it does. `on_progress` gets the copied and the total bytes of the database.
 ///
 /// `output_directory` must be missing or empty, and a failure leaves it empty. It gets the device's identity last, so no
 /// node starts on an interrupted backup.
@@ -100,25 +101,24 @@ fn copy_data_directory(
     let target = &lock.path;
     let copy_named = |name: &Path| copy_path(&source.join(name), &target.join(name));
     let store_directory = Path::new(STORE_DIRECTORY_NAME);
+    for name in list_names(source)?.iter().filter(|name| has_prefix(name, &UNRECOVERED_PREFIXES)) {
+        copy_named(name.as_ref())?;
+    }
     copy_named(&store_directory.join("commit-count"))?;
     copy_named(MIRROR_FILE_NAME.as_ref())?;
     if DiskStore::exists(source)? || source.join(MIRROR_FILE_NAME).exists() {
-        let (snapshot, _source_lock) = begin_snapshot(source)?;
-        copy_named(&store_directory.join("lost-entries"))?;
-        snapshot
-            .copy_to(target, on_progress)
-            .map_err(|error| describe_failure(error.into(), source, target))?;
+        copy_database(source, target, on_progress)?;
         verify_store(lock, info).map_err(|error| describe_failure(error, source, target))?;
     }
-    for entry in fs::read_dir(source).map_err(Error::for_path("list", source))? {
-        let name = entry.map_err(Error::for_path("list", source))?.file_name();
-        let is_omitted = OMITTED_PREFIXES.iter().any(|prefix| name.to_string_lossy().starts_with(prefix));
+    for name in list_names(source)? {
+        let is_omitted = has_prefix(&name, &OMITTED_PREFIXES) || has_prefix(&name, &UNRECOVERED_PREFIXES);
         if !is_omitted
             && ![STORE_DIRECTORY_NAME, MIRROR_FILE_NAME, IDENTITY_FILE_NAME].map(OsStr::new).contains(&&*name)
         {
             copy_named(name.as_ref())?;
         }
     }
+    verify_attachments(source, target)?;
     let identity_path = target.join(IDENTITY_FILE_NAME);
     let identity = fs::read(source.join(IDENTITY_FILE_NAME)).map_err(Error::for_path("read", source))?;
     sync_directory(&target.join(store_directory))
@@ -129,8 +129,18 @@ fn copy_data_directory(
         .map_err(Error::for_path("write to", target))
 }
 
-/// Locks a stopped node's directory only if its disk is too full for a shared connection.
-fn begin_snapshot(source: &Path) -> Result<(DatabaseSnapshot, Option<DirectoryLock>)> {
+fn list_names(directory: &Path) -> Result<Vec<OsString>> {
+    let names =
+        fs::read_dir(directory).and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
+    names.map_err(Error::for_path("list", directory))
+}
+
+fn has_prefix(name: &OsStr, prefixes: &[&str]) -> bool {
+    prefixes.iter().any(|prefix| name.to_string_lossy().starts_with(prefix))
+}
+
+/// Locks a stopped node's directory only if a connection cannot create its files there, as on a full or read-only disk.
+fn copy_database(source: &Path, target: &Path, on_progress: &mut dyn FnMut(u64, u64)) -> Result<()> {
     let check_no_rebuild = || match source.join("salvage").exists() {
         true => Err(Error::InvalidArgument(format!(
             "the store of data directory {} is being rebuilt; let its node finish that, and repeat the backup",
@@ -139,22 +149,50 @@ fn begin_snapshot(source: &Path) -> Result<(DatabaseSnapshot, Option<DirectoryLo
         false => Ok(()),
     };
     check_no_rebuild()?;
-    let result = DatabaseSnapshot::begin(source, false).map(|snapshot| (snapshot, None)).or_else(|error| {
-        let lock = DirectoryLock::acquire(source).map_err(|_| error)?;
-        DatabaseSnapshot::begin(source, true).map(|snapshot| (snapshot, Some(lock)))
+    let copy_store_file = |name| {
+        let path = Path::new(STORE_DIRECTORY_NAME).join(name);
+        copy_path(&source.join(&path), &target.join(&path))
+    };
+    let snapshot = DatabaseSnapshot::begin(source);
+    let source_lock = snapshot.as_ref().err().map(|error| {
+        DirectoryLock::acquire_read_only(source).map_err(|_| Error::Io {
+            action: format!("read the store of {}", source.display()),
+            cause: io::Error::other(format!(
+                "{error}. If its node has started on a full disk, stop it for the backup"
+            )),
+        })
     });
     check_no_rebuild()?;
-    result.map_err(|error| Error::Io {
-        action: format!("read the store of {}", source.display()),
-        cause: io::Error::other(format!(
-            "{error}. If its node has started on a full disk, stop it for the backup"
-        )),
+    let _source_lock = source_lock.transpose()?;
+    copy_store_file("lost-entries")?;
+    match snapshot {
+        Ok(snapshot) => snapshot
+            .copy_to(target, on_progress)
+            .map_err(|error| describe_failure(error.into(), source, target)),
+        Err(_) => DatabaseSnapshot::FILE_NAMES.into_iter().try_for_each(copy_store_file),
+    }
+}
+
+fn verify_attachments(source: &Path, target: &Path) -> Result<()> {
+    let damaged_name =
+        attachments::find_damaged_file(target).map_err(Error::for_path("read the attachments of", target))?;
+    damaged_name.map_or(Ok(()), |name| {
+        Err(Error::Io {
+            action: format!("copy {}", source.join(attachments::DIRECTORY_NAME).join(name).display()),
+            cause: io::Error::other(
+                "the attachment is damaged. Keep the earlier backups. Stop the node, and take that file from one of them or remove it",
+            ),
+        })
     })
 }
 
 /// Changes neither the database, which may have an earlier format, nor the record of its lost commits.
 fn verify_store(lock: &DirectoryLock, info: &DeviceInfo) -> Result<()> {
     let store = DiskStore::open_locked(lock.clone(), info.device)?;
+    if store.has_lost_commits() {
+        let reason = "the database lacks acknowledged commits, which the node recovers at its next start";
+        return Err(StoreError::Damaged(reason.into()).into());
+    }
     store.check_integrity()?;
     store.check_entries()?;
     drop(store);

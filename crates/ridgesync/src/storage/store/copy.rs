@@ -8,7 +8,7 @@ use rusqlite::backup::{Backup, StepResult};
 
 use super::block::{LOG_END, LOG_START};
 use super::error::{DiskError, DiskResult, clear_errno};
-use super::{DATABASE_FILE_NAME, DiskStore, STORE_DIRECTORY_NAME, database, log};
+use super::{DATABASE_FILE_NAME, DiskStore, LOG_FILE_NAME, STORE_DIRECTORY_NAME, database, log};
 use crate::files::open_private_file;
 
 /// The pages between two syncs, and reports of progress.
@@ -18,12 +18,14 @@ const STEP_PAGE_COUNT: i32 = 2048;
 pub(in crate::storage) struct DatabaseSnapshot(Connection);
 
 impl DatabaseSnapshot {
-    /// Begins at the last commit. With `is_exclusive` it needs no disk space, but no node may be running.
-    pub(in crate::storage) fn begin(data_directory: &Path, is_exclusive: bool) -> Result<Self, StoreError> {
+    /// The files of a database that no connection has open.
+    pub(in crate::storage) const FILE_NAMES: [&str; 2] = [DATABASE_FILE_NAME, LOG_FILE_NAME];
+
+    /// Begins at the last commit. Unless a node is running, that creates files in `data_directory`.
+    pub(in crate::storage) fn begin(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
-        let connect = if is_exclusive { database::connect_salvager } else { database::connect_reader };
         let begin_transaction = || -> DiskResult<_> {
-            let connection = connect(&path)?;
+            let connection = database::connect_reader(&path)?;
             connection.execute_batch("BEGIN")?;
             database::get_database_length(&connection)?;
             Ok(connection)

@@ -23,8 +23,17 @@ struct LockedFile(File);
 
 impl DirectoryLock {
     pub(crate) fn acquire(data_directory: &Path) -> Result<Self> {
+        Self::lock_file(data_directory, open_private_file)
+    }
+
+    /// Writes nothing, so the directory must have been locked before.
+    pub(crate) fn acquire_read_only(data_directory: &Path) -> Result<Self> {
+        Self::lock_file(data_directory, |path| File::open(path))
+    }
+
+    fn lock_file(data_directory: &Path, open_file: fn(&Path) -> std::io::Result<File>) -> Result<Self> {
         let path = data_directory.join(LOCK_FILE_NAME);
-        let file = open_private_file(&path).map_err(Error::for_path("open", &path))?;
+        let file = open_file(&path).map_err(Error::for_path("open", &path))?;
         match FileExt::try_lock(&file) {
             Ok(()) => Ok(Self { path: data_directory.to_owned(), file: Arc::new(LockedFile(file)) }),
             Err(TryLockError::WouldBlock) => Err(Error::DirectoryInUse(data_directory.to_owned())),
