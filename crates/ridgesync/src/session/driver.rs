@@ -61,6 +61,7 @@ pub(super) async fn run_session(
         ConnectionSource::Dialer(Box::new(dialer))
     });
     let (input, output, mut pump) = build_transport(connection, source);
+    let _session_guard = host.work_queue.register_session();
     let end_reason = tokio::select! {
         result = Driver::new(&host, &handle, (input, output), silence).run() => result.unwrap_or_else(|error| {
             tracing::warn!(peer, %address, error, "session failed");

@@ -14,16 +14,25 @@ use tokio::sync::oneshot;
 /// The work of a call, or `None` for a short one, and the id of its session. The lowest goes first.
 type Rank = (Option<PendingWork>, u64);
 
+/// Beyond this many planners, each further one needs `SESSIONS_PER_PLANNER` sessions. A planner takes ten times the memory
+/// of a session that waits, and a link takes far longer to carry a response than a planner to encode three.
+const MIN_PLANNER_COUNT: usize = 4;
+const SESSIONS_PER_PLANNER: usize = 3;
+
 /// Clones share their state.
 #[derive(Clone)]
 pub(super) struct WorkQueue(Arc<Mutex<State>>);
 
 struct State {
-    /// This many calls may plan or encode at once. One more call may run if it is short.
+    /// At most this many calls may plan or encode at once. One more call may run if it is short.
     planner_count: usize,
+    session_count: usize,
     running_count: usize,
     waiters: BTreeMap<Rank, oneshot::Sender<Permit>>,
 }
+
+/// Counts a session until it is dropped.
+pub(super) struct SessionGuard(WorkQueue);
 
 /// The right to one call, until it is dropped.
 pub(super) struct Permit {
@@ -35,7 +44,19 @@ pub(super) struct Permit {
 
 impl WorkQueue {
     pub(super) fn new(planner_count: usize) -> Self {
-        Self(Arc::new(Mutex::new(State { planner_count, running_count: 0, waiters: BTreeMap::new() })))
+        Self(Arc::new(Mutex::new(State {
+            planner_count,
+            session_count: 0,
+            running_count: 0,
+            waiters: BTreeMap::new(),
+        })))
+    }
+
+    pub(super) fn register_session(&self) -> SessionGuard {
+        let mut state = self.0.lock();
+        state.session_count += 1;
+        self.grant_permits(&mut state);
+        SessionGuard(self.clone())
     }
 
     /// Waits for a permit that allows at least `work`. A session waits for one permit at a time. Cancel-safe, and
@@ -51,10 +72,12 @@ impl WorkQueue {
     }
 
     fn grant_permits(&self, state: &mut State) {
+        let planner_count =
+            state.planner_count.min(MIN_PLANNER_COUNT.max(state.session_count / SESSIONS_PER_PLANNER));
         while let Some(waiter) = state.waiters.first_entry() {
             let (work, has_planner) =
-                (waiter.key().0.map(|pending| pending.work), state.running_count < state.planner_count);
-            if !(has_planner || (work.is_none() && state.running_count == state.planner_count)) {
+                (waiter.key().0.map(|pending| pending.work), state.running_count < planner_count);
+            if !(has_planner || (work.is_none() && state.running_count == planner_count)) {
                 break;
             }
             let sender = waiter.remove();
@@ -66,6 +89,12 @@ impl WorkQueue {
                 Err(mut permit) => permit.queue = None,
             }
         }
+    }
+}
+
+impl Drop for SessionGuard {
+    fn drop(&mut self) {
+        self.0.0.lock().session_count -= 1;
     }
 }
 
@@ -112,6 +141,18 @@ mod tests {
             drop(permit);
             permit = poll_waiter(&mut waiters[index]).unwrap();
             assert_eq!(permit.allowed_work, Some(ranks[index].0));
+        }
+    }
+
+    #[test]
+    fn the_number_of_planners_follows_the_number_of_sessions() {
+        for (session_count, expected) in [(3, 3), (6, 4), (18, 6), (60, 16)] {
+            let queue = WorkQueue::new(16);
+            let _guards = Vec::from_iter((0..session_count).map(|_| queue.register_session()));
+            let acquire_permit =
+                |index| poll_waiter(&mut create_waiter(&queue, (Some(Work::CatchUp), index)));
+            let permits = Vec::from_iter((0..session_count).filter_map(acquire_permit));
+            assert_eq!(permits.len(), expected, "session_count {session_count}");
         }
     }
 
