@@ -11,7 +11,8 @@ use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
 use super::database::{FRAME_LENGTH, LOG_HEADER_LENGTH, PAGE_SIZE, connect_checkpointer};
-use super::error::DiskResult;
+use super::error::{DiskError, DiskResult};
+use super::reader::DiskReader;
 
 /// A commit of this many bytes starts the thread, once `MIN_PENDING_LENGTH` bytes are not copied.
 const LARGE_COMMIT_LENGTH: u64 = 128 << 10;
@@ -21,6 +22,9 @@ const MIN_PENDING_LENGTH: u64 = 1 << 20;
 const SOFT_LOG_LIMIT: u64 = 4 << 20;
 /// From this length on, a commit waits for the thread, and then copies the remainder.
 const HARD_LOG_LIMIT: u64 = 12 << 20;
+/// From this length on, overlapping reads have kept the log from restarting. A commit then waits for the node's own.
+const STARVED_LOG_LIMIT: u64 = 24 << 20;
+const READER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Each attempt copies the whole log again, so a failed one is not repeated at every commit.
 const RETRY_DELAY: Duration = Duration::from_secs(5);
@@ -42,8 +46,8 @@ impl Checkpointer {
     }
 
     /// Follows each commit on `connection`. A failure leaves the data in the log, for a later call.
-    pub(super) fn checkpoint_if_due(&mut self, connection: &Connection) {
-        if let Err(error) = self.schedule_checkpoint(connection) {
+    pub(super) fn checkpoint_if_due(&mut self, connection: &Connection, reader: &DiskReader) {
+        if let Err(error) = self.schedule_checkpoint(connection, reader) {
             self.record_result(Err(error));
         }
     }
@@ -79,7 +83,7 @@ impl Checkpointer {
         }
     }
 
-    fn schedule_checkpoint(&mut self, connection: &Connection) -> DiskResult<()> {
+    fn schedule_checkpoint(&mut self, connection: &Connection, reader: &DiskReader) -> DiskResult<()> {
         let (frame_count, copied_count) = read_frame_counts(connection)?;
         let previous_length = std::mem::replace(&mut self.log_length, u64::from(frame_count) * PAGE_SIZE);
         let pending_length = u64::from(frame_count.saturating_sub(copied_count)) * PAGE_SIZE;
@@ -91,7 +95,11 @@ impl Checkpointer {
         }
         if self.log_length >= HARD_LOG_LIMIT {
             self.wait_for_thread();
-            self.record_result(run_checkpoint(connection));
+            let mut result = run_checkpoint(connection);
+            if self.log_length >= STARVED_LOG_LIMIT {
+                result = reader.run_between_reads(READER_TIMEOUT, || run_checkpoint(connection));
+            }
+            self.record_result(result);
         } else if self.thread.is_none() {
             if is_large && pending_length >= MIN_PENDING_LENGTH {
                 return self.start_thread();
@@ -152,7 +160,15 @@ fn read_frame_counts(connection: &Connection) -> DiskResult<(u32, u32)> {
     Ok(statement.query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?)
 }
 
+/// SQLite reports success also if a reader keeps it from copying frames.
 fn run_checkpoint(connection: &Connection) -> DiskResult<()> {
     super::error::clear_errno();
-    Ok(connection.execute_batch("PRAGMA wal_checkpoint(PASSIVE)")?)
+    let (frame_count, copied_count): (i64, i64) =
+        connection.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |row| Ok((row.get(1)?, row.get(2)?)))?;
+    if frame_count.abs_diff(copied_count) * PAGE_SIZE >= STARVED_LOG_LIMIT {
+        return Err(DiskError(StoreError::Io(
+            "a read transaction, such as that of a backup, blocks it".into(),
+        )));
+    }
+    Ok(())
 }

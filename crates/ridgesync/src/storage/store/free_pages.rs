@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::path::Path;
 
 use super::database::PAGE_SIZE;
 
@@ -23,6 +24,18 @@ pub(super) fn deallocate_free_pages(database_file: &File) -> io::Result<()> {
     leaf_pages
         .chunk_by(|left, right| left + 1 == *right)
         .try_for_each(|pages| punch_hole(database_file, get_offset(pages[0]), pages.len() as u64 * PAGE_SIZE))
+}
+
+/// The bytes of the file at `path` that have no blocks. It does not open the file, since closing it would drop SQLite's locks.
+#[cfg(unix)]
+pub(super) fn measure_holes(path: &Path) -> u64 {
+    use std::os::unix::fs::MetadataExt;
+    std::fs::metadata(path).map_or(0, |metadata| metadata.len().saturating_sub(512 * metadata.blocks()))
+}
+
+#[cfg(not(unix))]
+pub(super) fn measure_holes(_: &Path) -> u64 {
+    0
 }
 
 fn get_offset(page: u32) -> u64 {

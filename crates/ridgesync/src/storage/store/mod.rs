@@ -225,10 +225,10 @@ impl DiskStore {
 
     /// Stores rows of `table` that a recovery has found, and commits. Nothing may be staged.
     pub(super) fn restore_rows(&self, table: Table, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
-        self.write_and_commit(|connection, Contents { pair_digest, .. }| {
+        self.write_and_commit(|connection, Contents { pair_summary, .. }| {
             for &(key, value) in rows {
                 if pairs::get_value(connection, table as u8, key)?.as_deref() != Some(value) {
-                    pairs::put_value(connection, pair_digest, table as u8, key, Some(value))?;
+                    pairs::put_value(connection, pair_summary, table as u8, key, Some(value))?;
                 }
             }
             Ok(())
@@ -311,10 +311,10 @@ impl DiskStore {
             MirrorRecord::PeerName { device: *device, name }
                 .encode(&mut self.writer.borrow_mut().staged_mirror_records);
         }
-        self.write_and_commit(|connection, Contents { pair_digest, .. }| {
+        self.write_and_commit(|connection, Contents { pair_summary, .. }| {
             names.iter().try_for_each(|(device, name)| {
                 let key = device.0.to_be_bytes();
-                pairs::put_value(connection, pair_digest, PEER_NAME_TABLE, &key, Some(name.as_bytes()))
+                pairs::put_value(connection, pair_summary, PEER_NAME_TABLE, &key, Some(name.as_bytes()))
             })
         })
     }
@@ -379,7 +379,7 @@ impl Store for DiskStore {
             MirrorRecord::Request { key, value }.encode(&mut writer.staged_mirror_records);
         }
         writer.write(|connection, contents| {
-            pairs::put_value(connection, &mut contents.pair_digest, table as u8, key, value)
+            pairs::put_value(connection, &mut contents.pair_summary, table as u8, key, value)
         })
     }
 
@@ -390,7 +390,7 @@ impl Store for DiskStore {
     fn clear_table(&mut self, table: Table) -> Result<(), StoreError> {
         let writer = self.writer.get_mut();
         writer.write(|connection, contents| {
-            pairs::clear_table(connection, &mut contents.pair_digest, table as u8)
+            pairs::clear_table(connection, &mut contents.pair_summary, table as u8)
         })
     }
 

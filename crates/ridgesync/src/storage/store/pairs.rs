@@ -16,34 +16,77 @@ const MIN_STREAMED_LENGTH: usize = 128 << 10;
 /// The longest part of a value in one row. SQLite refuses a row above 1,000,000,000 bytes.
 const MAX_PART_LENGTH: usize = if cfg!(test) { 200_000 } else { 256 << 20 };
 
+/// What the writer keeps current, so that no reader has to scan the rows.
+#[derive(Clone, Copy, Default)]
+pub(super) struct PairSummary {
+    pub digest: u64,
+    /// The total length of the values of each of the replica's tables. They only serve the status.
+    pub value_lengths: [u64; 8],
+}
+
+impl PairSummary {
+    /// Checks that the index has exactly the rows that `digest` covers, and measures them. Reads no values.
+    pub(super) fn load(connection: &Connection, digest: u64) -> DiskResult<Self> {
+        if compute_digest(connection, 0, u8::MAX)? != digest {
+            return Err(DiskError::damaged("the key-value index does not match its digest"));
+        }
+        let mut summary = Self { digest, ..Self::default() };
+        // A damaged page is handled by the read that needs its values.
+        if let Err(DiskError(error)) = summary.measure_rows(connection) {
+            tracing::warn!(%error, "cannot measure the tables, so the status counts some of their bytes as log_bytes");
+        }
+        Ok(summary)
+    }
+
+    /// Reads the rows in the order of their pages, which the index would visit at random.
+    fn measure_rows(&mut self, connection: &Connection) -> DiskResult<()> {
+        let mut statement = connection.prepare("SELECT key, length(value) FROM pairs")?;
+        let mut rows = statement.query([])?;
+        while let Some(row) = rows.next()? {
+            if let Some(table) = get_blob(row, 0)?.first() {
+                self.add_length(*table, row.get(1)?);
+            }
+        }
+        Ok(())
+    }
+
+    fn add_length(&mut self, table: u8, length: i64) {
+        if let Some(total) = self.value_lengths.get_mut(usize::from(table)) {
+            *total = total.saturating_add_signed(length);
+        }
+    }
+}
+
 pub(super) fn get_value(connection: &Connection, table: u8, key: &[u8]) -> DiskResult<Option<Vec<u8>>> {
     let (sql, mut result) = ("SELECT key, checksum, value, rowid FROM pairs WHERE key = ?1", None);
     visit_values(connection, sql, [prefix_key(table, key)], |_, value| result = Some(value))?;
     Ok(result)
 }
 
-/// Sets or removes `key`, and updates `digest`.
+/// Sets or removes `key`, and updates `summary`.
 pub(super) fn put_value(
     connection: &Connection,
-    digest: &mut u64,
+    summary: &mut PairSummary,
     table: u8,
     key: &[u8],
     value: Option<&[u8]>,
 ) -> DiskResult<()> {
     let key = prefix_key(table, key);
-    let old_rows: Vec<(i64, i64)> = connection
-        .prepare_cached("SELECT rowid, checksum FROM pairs WHERE key = ?1")?
-        .query_map([&key], |row| Ok((row.get(0)?, row.get(1)?)))?
+    let old_rows: Vec<(i64, i64, Option<i64>)> = connection
+        .prepare_cached("SELECT rowid, checksum, length(value) FROM pairs WHERE key = ?1")?
+        .query_map([&key], |row| Ok((row.get(0)?, row.get(1)?, row.get(2)?)))?
         .collect::<Result<_, _>>()?;
-    for (row_id, checksum) in old_rows {
+    for (row_id, checksum, length) in old_rows {
         connection.prepare_cached("DELETE FROM pairs WHERE rowid = ?1")?.execute([row_id])?;
-        *digest = digest.wrapping_sub(get_digest_term(&key, checksum));
+        summary.digest = summary.digest.wrapping_sub(get_digest_term(&key, checksum));
+        summary.add_length(table, -length.unwrap_or(0));
     }
     let Some(value) = value else { return Ok(()) };
     for part in value.chunks(MAX_PART_LENGTH).chain(value.is_empty().then_some(value)) {
         let checksum = compute_checksum(&key, part);
         insert_row(connection, &key, checksum, part)?;
-        *digest = digest.wrapping_add(get_digest_term(&key, checksum));
+        summary.digest = summary.digest.wrapping_add(get_digest_term(&key, checksum));
+        summary.add_length(table, part.len() as i64);
     }
     Ok(())
 }
@@ -58,28 +101,14 @@ pub(super) fn scan_table(
     visit_values(connection, sql, ([table], [table + 1]), |key, value| visit(&key[1..], &value))
 }
 
-/// Removes every key of `table`, and updates `digest`.
-pub(super) fn clear_table(connection: &Connection, digest: &mut u64, table: u8) -> DiskResult<()> {
-    *digest = digest.wrapping_sub(compute_digest(connection, table, table + 1)?);
+/// Removes every key of `table`, and updates `summary`.
+pub(super) fn clear_table(connection: &Connection, summary: &mut PairSummary, table: u8) -> DiskResult<()> {
+    summary.digest = summary.digest.wrapping_sub(compute_digest(connection, table, table + 1)?);
+    summary.add_length(table, i64::MIN);
     connection
         .prepare_cached("DELETE FROM pairs WHERE key >= ?1 AND key < ?2")?
         .execute(([table], [table + 1]))?;
     Ok(())
-}
-
-/// Checks that the index has exactly the rows that `digest` covers. Reads no values.
-pub(super) fn check_digest(connection: &Connection, digest: u64) -> DiskResult<()> {
-    if compute_digest(connection, 0, u8::MAX)? == digest {
-        return Ok(());
-    }
-    Err(DiskError::damaged("the key-value index does not match its digest"))
-}
-
-/// The total length of the values of `table`.
-pub(super) fn measure_table(connection: &Connection, table: u8) -> DiskResult<u64> {
-    let mut statement =
-        connection.prepare_cached("SELECT total(length(value)) FROM pairs WHERE key >= ?1 AND key < ?2")?;
-    Ok(statement.query_row(([table], [table + 1]), |row| row.get::<_, f64>(0))? as u64)
 }
 
 /// Returns the prefixed key and the value of a row that has the columns `key, checksum, value`.

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use ridgesync_core::store::{StoreError, StoreReader, Table};
@@ -11,8 +12,9 @@ use rusqlite::Connection;
 
 use super::database::{connect_reader, get_database_length, get_free_length};
 use super::error::{DiskError, DiskResult};
-use super::recent::RecentEntries;
-use super::{pairs, read_table_value};
+use super::free_pages::measure_holes;
+use super::read_table_value;
+use super::writer::Contents;
 
 /// Reads what a [`DiskStore`](super::DiskStore) has committed, until that store is dropped. Clones share
 /// a pool with one connection for each concurrent call.
@@ -21,7 +23,7 @@ pub struct DiskReader(Arc<SharedState>);
 
 struct SharedState {
     database_path: PathBuf,
-    recent: Mutex<RecentEntries>,
+    committed: Mutex<Contents>,
     /// `None` once closed. Each read holds the read lock, so closing waits for it.
     pool: RwLock<Option<Mutex<Vec<Connection>>>>,
     removal_count: AtomicU64,
@@ -36,11 +38,11 @@ pub(crate) struct DatabaseUsage {
 }
 
 impl DiskReader {
-    pub(super) fn new(database_path: PathBuf, recent: RecentEntries) -> Self {
+    pub(super) fn new(database_path: PathBuf, committed: Contents) -> Self {
         let pool = RwLock::new(Some(Mutex::default()));
         Self(Arc::new(SharedState {
             database_path,
-            recent: Mutex::new(recent),
+            committed: Mutex::new(committed),
             pool,
             removal_count: 0.into(),
         }))
@@ -48,8 +50,8 @@ impl DiskReader {
 
     /// Must follow the database commit. Entries only move from `recent` to the blocks, so a scan that
     /// pairs an older `recent` with newer blocks misses none.
-    pub(super) fn publish(&self, recent: RecentEntries) {
-        let _previous = std::mem::replace(&mut *self.0.recent.lock(), recent);
+    pub(super) fn publish(&self, committed: Contents) {
+        let _previous = std::mem::replace(&mut *self.0.committed.lock(), committed);
     }
 
     pub(super) fn count_removal(&self) {
@@ -65,6 +67,12 @@ impl DiskReader {
         *self.0.pool.write() = None;
     }
 
+    /// Runs `action` once the current reads have ended, or after `timeout`. Later reads wait meanwhile.
+    pub(super) fn run_between_reads<T>(&self, timeout: Duration, action: impl FnOnce() -> T) -> T {
+        let _pool = self.0.pool.try_write_for(timeout);
+        action()
+    }
+
     /// Closes the idle connections, which frees their page caches.
     pub(crate) fn release_memory(&self) {
         if let Some(pool) = &*self.0.pool.read() {
@@ -74,17 +82,10 @@ impl DiskReader {
 
     pub(crate) fn measure_usage(&self) -> Result<DatabaseUsage, StoreError> {
         let (used_bytes, free_bytes) = self.measure_pages()?;
-        self.with_connection(|connection| {
-            let measure = |table: Table| pairs::measure_table(connection, table as u8);
-            let other_tables =
-                [Table::State, Table::Journal, Table::Requests, Table::Baselines, Table::RequestEntries];
-            Ok(DatabaseUsage {
-                used_bytes,
-                free_bytes,
-                board_bytes: measure(Table::Boards)?,
-                other_pair_bytes: other_tables.into_iter().map(measure).sum::<DiskResult<u64>>()?,
-            })
-        })
+        let lengths = self.0.committed.lock().pair_summary.value_lengths;
+        let board_bytes = lengths[Table::Boards as usize];
+        let other_pair_bytes = lengths.iter().sum::<u64>() - board_bytes;
+        Ok(DatabaseUsage { used_bytes, free_bytes, board_bytes, other_pair_bytes })
     }
 
     /// The bytes of the database's used pages, and of its free ones.
@@ -93,6 +94,11 @@ impl DiskReader {
             let free_bytes = get_free_length(connection)?;
             Ok((get_database_length(connection)?.saturating_sub(free_bytes), free_bytes))
         })
+    }
+
+    /// The bytes of the free pages that the file system already counts as free.
+    pub(crate) fn measure_holes(&self) -> u64 {
+        measure_holes(&self.0.database_path)
     }
 
     fn with_connection<T>(&self, read: impl FnOnce(&Connection) -> DiskResult<T>) -> Result<T, StoreError> {
@@ -113,7 +119,7 @@ impl StoreReader for DiskReader {
         ranges: &[DotRange],
         visit: &mut dyn FnMut(EntryRef<'_>),
     ) -> Result<(), StoreError> {
-        let recent = self.0.recent.lock().clone();
+        let recent = self.0.committed.lock().recent.clone();
         self.with_connection(|connection| recent.scan_entries(connection, ranges, visit))
     }
 

@@ -24,7 +24,8 @@ pub(super) struct FileLengths {
 
 /// A file of allocated, unused blocks.
 pub(super) struct Reserve {
-    path: PathBuf,
+    /// The free space is measured here, since a user can have removed the file.
+    directory: PathBuf,
     file: File,
     pub length: u64,
 }
@@ -34,7 +35,7 @@ impl Reserve {
         let file = open_private_file(path)?;
         // A backup tool can have replaced the blocks by holes.
         let length = file.metadata()?.len().min(fs4::FileExt::allocated_size(&file)?);
-        Ok(Self { length, file, path: path.to_owned() })
+        Ok(Self { length, file, directory: path.with_file_name(".") })
     }
 
     /// Grows to the space that deleting everything from the database takes, or rebuilding it from the mirror.
@@ -80,13 +81,13 @@ impl Reserve {
 
     /// The free bytes of the disk, or `u64::MAX` if they are unknown. A quota does not show in them.
     pub(super) fn measure_free_space(&self) -> u64 {
-        fs4::available_space(&self.path).unwrap_or(u64::MAX)
+        fs4::available_space(&self.directory).unwrap_or(u64::MAX)
     }
 
     /// Whether `length` more bytes can be allocated.
     pub(super) fn has_space(&mut self, length: u64) -> bool {
         let reserved_length = self.length;
-        fs4::available_space(&self.path).is_ok_and(|free_length| free_length >= length)
+        fs4::available_space(&self.directory).is_ok_and(|free_length| free_length >= length)
             && self.allocate(reserved_length + length).and_then(|()| self.truncate(reserved_length)).is_ok()
     }
 

@@ -306,6 +306,65 @@ fn deallocating_free_pages_frees_their_space_and_keeps_the_content() {
 }
 
 #[test]
+fn the_usage_follows_commits_roll_backs_and_restarts() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (mut store, mut model) = (open_store(&directory), Model::default());
+    for index in 0..60 {
+        let mut staged = model.clone();
+        (0..5).for_each(|_| staged.write_randomly(&mut store, &mut random));
+        if index % 4 == 0 {
+            store.roll_back();
+        } else {
+            store.commit().unwrap();
+            model = staged;
+        }
+        if index % 7 == 0 {
+            drop(store);
+            store = open_store(&directory);
+        }
+        let sum_lengths = |is_board| {
+            let values = model.values.iter().filter(|((table, _), _)| (*table == Table::Boards) == is_board);
+            values.map(|(_, value)| value.len() as u64).sum::<u64>()
+        };
+        let usage = store.reader().measure_usage().unwrap();
+        assert_eq!(
+            [usage.board_bytes, usage.other_pair_bytes],
+            [true, false].map(sum_lengths),
+            "index {index}"
+        );
+    }
+}
+
+#[test]
+fn overlapping_reads_do_not_keep_the_write_ahead_log_from_restarting() {
+    let directory = tempdir().unwrap();
+    let (mut store, is_finished) = (open_store(&directory), AtomicBool::new(false));
+    let dot = Dot::new(WriterId(1), 1);
+    store.put_entries(&[Entry { dot, stamp: Stamp::default(), body: vec![0; 64 << 10].into() }]).unwrap();
+    store.commit().unwrap();
+    let (reader, log_path) = (store.reader(), get_database_path(&directory).with_file_name(LOG_FILE_NAME));
+    let mut max_length = 0;
+    std::thread::scope(|scope| {
+        for index in 0..4 {
+            let (reader, is_finished) = (&reader, &is_finished);
+            scope.spawn(move || {
+                while !is_finished.load(Ordering::Relaxed) {
+                    let duration = std::time::Duration::from_millis(100 + 17 * index);
+                    reader.scan_entries(&[dot.into()], &mut |_| std::thread::sleep(duration)).unwrap();
+                }
+            });
+        }
+        for index in 0..80 {
+            store.put_value(Table::Journal, b"large", Some(&vec![index; 1 << 20])).unwrap();
+            store.commit().unwrap();
+            max_length = max_length.max(fs::metadata(&log_path).unwrap().len());
+        }
+        is_finished.store(true, Ordering::Relaxed);
+    });
+    assert!(max_length < 32 << 20, "the write-ahead log has reached {max_length} bytes");
+}
+
+#[test]
 fn a_newer_format_is_refused_and_left_unchanged() {
     let directory = tempdir().unwrap();
     drop(open_store(&directory));

@@ -11,7 +11,7 @@ use super::checkpoint::{Checkpointer, read_committed_log_length};
 use super::counter::{CommitCounter, CounterRecord};
 use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
 use super::error::{DiskError, DiskResult, clear_errno, is_commit_recoverable, is_space_error};
-use super::free_pages::deallocate_free_pages;
+use super::free_pages::{deallocate_free_pages, measure_holes};
 use super::mirror::{Mirror, MirrorRecord, find_commit_count, read_mirror_for_recovery};
 use super::recent::RecentEntries;
 use super::reserve::{FileLengths, Reserve};
@@ -52,6 +52,8 @@ pub(super) struct StoreWriter {
     pub reserve: Reserve,
     /// The length of the database after the last commit and a checkpoint.
     database_length: u64,
+    /// The part of that in free pages.
+    free_length: u64,
     pub is_full: bool,
     /// The bytes that were available to the last transaction that was rolled back.
     rolled_back_length: u64,
@@ -99,7 +101,7 @@ enum Medium {
 #[derive(Clone, Default)]
 pub(super) struct Contents {
     pub recent: RecentEntries,
-    pub pair_digest: u64,
+    pub pair_summary: pairs::PairSummary,
 }
 
 struct CommitFailure {
@@ -143,11 +145,11 @@ impl StoreWriter {
         let contents = match format_version {
             Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
                 let (recent, pair_digest) = RecentEntries::load(&connection)?;
-                pairs::check_digest(&connection, pair_digest)?;
+                let pair_summary = pairs::PairSummary::load(&connection, pair_digest)?;
                 // A killed process can have written a commit without syncing it.
                 let log_path = directory.join(LOG_FILE_NAME);
                 sync_log(&log_path).map_err(Error::for_path("sync", &log_path))?;
-                Contents { recent, pair_digest }
+                Contents { recent, pair_summary }
             }
             Some(found) => {
                 return Err(Error::UnsupportedFormat { path, found, supported: STORE_FORMAT_VERSION });
@@ -171,10 +173,11 @@ impl StoreWriter {
             || !mirror.has_recorded_digest()
                 && find_commit_count(&read_mirror_for_recovery(data_directory)?, mirror_length)
                     > commit_count;
-        let reader = DiskReader::new(path.clone(), contents.recent.clone());
+        let reader = DiskReader::new(path.clone(), contents.clone());
         let mut writer = Self {
             checkpointer: Checkpointer::new(path),
             database_length: database::get_database_length(&connection)?,
+            free_length: database::get_free_length(&connection)?,
             connection,
             database_file,
             _spare_file: Some(SpareFile(directory.join(SPARE_FILE_NAME))),
@@ -212,10 +215,11 @@ impl StoreWriter {
             open_files().map_err(Error::for_path("open the files in", data_directory))?;
         let (connection, path) = database::connect_memory_writer()?;
         let contents = create_database(&connection)?;
-        let reader = DiskReader::new(path.clone(), contents.recent.clone());
+        let reader = DiskReader::new(path.clone(), contents.clone());
         let writer = Self {
             checkpointer: Checkpointer::new(path),
             database_length: 0,
+            free_length: 0,
             connection,
             database_file: empty_file,
             _spare_file: None,
@@ -328,7 +332,7 @@ impl StoreWriter {
             // Without a reserve, a growing write-ahead log would take the space that its checkpoint needs.
             self.checkpointer.run_now(&self.connection);
         } else {
-            self.checkpointer.checkpoint_if_due(&self.connection);
+            self.checkpointer.checkpoint_if_due(&self.connection, reader);
             self.grow_reserve();
         }
         Ok(())
@@ -340,11 +344,11 @@ impl StoreWriter {
             records =
                 prefix_commit_count(self.staged.recent.get_commit_count() + 1, &self.staged_mirror_records);
         }
-        let database_length = self
+        let (database_length, free_length) = self
             .prepare_commit(records.len())
             .map_err(|error| CommitFailure { error, is_recoverable: false })?;
         let checkpoint_space = self
-            .reserve_checkpoint_space(database_length)
+            .reserve_checkpoint_space(database_length, free_length)
             .map_err(|error| CommitFailure { error, is_recoverable: false })?;
         let mut is_recoverable = false;
         let result = self.write(|connection, _| {
@@ -355,8 +359,9 @@ impl StoreWriter {
         drop(checkpoint_space);
         result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
-        (self.committed, self.database_length) = (self.staged.clone(), database_length);
-        reader.publish(self.staged.recent.clone());
+        (self.committed, self.database_length, self.free_length) =
+            (self.staged.clone(), database_length, free_length);
+        reader.publish(self.staged.clone());
         self.staged_mirror_records = Vec::new();
         if !self.is_recovering {
             self.mirror.append(&records);
@@ -365,9 +370,12 @@ impl StoreWriter {
         Ok(())
     }
 
-    /// Writes the commit's row, and checks that the files can take what follows the commit. Returns the database's length.
-    fn prepare_commit(&mut self, mirror_record_length: usize) -> Result<u64, StoreError> {
-        self.write(|connection, contents| contents.recent.write_row(connection, contents.pair_digest))?;
+    /// Writes the commit's row, and checks that the files can take what follows the commit. Returns the lengths of the database
+    /// and of its free pages.
+    fn prepare_commit(&mut self, mirror_record_length: usize) -> Result<(u64, u64), StoreError> {
+        self.write(|connection, contents| {
+            contents.recent.write_row(connection, contents.pair_summary.digest)
+        })?;
         // Beyond a file size limit no checkpoint could succeed, and so no later removal either.
         let database_length = database::get_database_length(&self.connection)?;
         if database_length > self.database_length && !self.is_in_memory() {
@@ -379,14 +387,23 @@ impl StoreWriter {
         {
             return Err(StoreError::Full);
         }
-        Ok(database_length)
+        Ok((database_length, database::get_free_length(&self.connection)?))
     }
 
-    /// On a full disk, sets aside what the database will grow by, up to `database_length`. A commit that fitted only in
-    /// the write-ahead log could never be copied, and so would keep all further writes out.
-    fn reserve_checkpoint_space(&self, database_length: u64) -> Result<Option<SpareSpace>, StoreError> {
-        let length = database_length.saturating_sub(self.database_length);
-        if !self.is_full || self.is_recovering || length == 0 {
+    /// On a full disk, sets aside the blocks that the database's new pages and its reused holes will take. A commit that
+    /// fitted only in the write-ahead log could never be copied, and so would keep all further writes out.
+    fn reserve_checkpoint_space(
+        &self,
+        database_length: u64,
+        free_length: u64,
+    ) -> Result<Option<SpareSpace>, StoreError> {
+        if !self.is_full || self.is_recovering {
+            return Ok(None);
+        }
+        let hole_length = measure_holes(&self.log_path.with_file_name(DATABASE_FILE_NAME));
+        let length = database_length.saturating_sub(self.database_length)
+            + self.free_length.saturating_sub(free_length).min(hole_length);
+        if length == 0 {
             return Ok(None);
         }
         let Ok(file) = open_private_file(&self.log_path.with_file_name(SPARE_FILE_NAME)) else {
@@ -579,7 +596,7 @@ fn create_database(connection: &Connection) -> DiskResult<Contents> {
     execute(connection, "BEGIN IMMEDIATE")?;
     database::create_schema(connection)?;
     log::create_log(connection)?;
-    contents.recent.write_row(connection, contents.pair_digest)?;
+    contents.recent.write_row(connection, contents.pair_summary.digest)?;
     execute(connection, "COMMIT")?;
     Ok(contents)
 }
