@@ -1,6 +1,6 @@
 # Which devices carry the fleet's history
 
-> In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones.
+> **Superseded.** In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones.
 
 ## Problem
 
@@ -45,3 +45,7 @@ A limit on the volume was rejected on paper, since a fleet near it would change 
 | 400 | 4.3 s | 53 MB | 62 MB |
 
 1,000 tablets do not fit on that machine, so the target of 1.25 times from 200 to 1,000 is not measured.
+
+## Withdrawn
+
+The rule [broke delivery](../bugs/0.7/large-fleet-stops-relaying.md) over a single chain of local meetings, so every tablet carries all history again.

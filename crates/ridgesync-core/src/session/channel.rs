@@ -70,8 +70,6 @@ pub(super) struct Peer {
     pub steps_count: u64,
     /// On standby, when its last news counts. The other link has that long to bring the same.
     pub delayed_news_ms: Option<u64>,
-    /// Whether this device had had no news of an archive for days when the peer's `Hello` arrived.
-    pub was_met_partitioned: bool,
     pub is_gateway: bool,
     /// The entries whose second copy the peer, an archive, has offered, until this device has confirmed them.
     pub offered_copies: DotSet,

@@ -127,7 +127,6 @@ impl Components {
         match message {
             Message::Hello(hello) => {
                 channel.clocks.record_received(hello.time_s, inputs.now);
-                peer.was_met_partitioned = inputs.state.is_partitioned();
                 Opening::receive_hello(hello, peer, channel)
             }
             Message::ClockSet { time_s } => channel.clocks.record_received(time_s, inputs.now),

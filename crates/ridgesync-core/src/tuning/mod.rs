@@ -44,9 +44,6 @@ pub struct Tuning {
     pub max_planned_bytes: usize,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
-    /// While at most this many devices have archived entries, every tablet carries all history. In a larger fleet only
-    /// couriers and devices without boards do, and the others carry that of their neighborhood.
-    pub max_small_fleet_size: usize,
     /// An archive considers training a lexicon once a session has sent this many bytes. On an uplink, a tablet downloads
     /// its parts once it has received half as many.
     pub min_lexicon_session_bytes: u64,
@@ -89,7 +86,6 @@ impl Default for Tuning {
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
             max_unsummarized_notice_count: 16,
-            max_small_fleet_size: 64,
             min_lexicon_session_bytes: 32 << 10,
             lexicon: TrainingLimits::default(),
             max_alert_count: 4_096,
@@ -127,7 +123,6 @@ impl Tuning {
             max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
-            max_small_fleet_size: choose(29, [0, default.max_small_fleet_size, 0]),
             min_lexicon_session_bytes: choose(31, [default.min_lexicon_session_bytes as usize, 0, 512])
                 as u64,
             lexicon: TrainingLimits {

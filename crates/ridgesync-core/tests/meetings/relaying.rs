@@ -122,26 +122,3 @@ fn a_refill_completes_although_the_tablet_evicts_entries_that_it_has_not_sent() 
     fleet.run_meeting(other, archive, true);
     assert_eq!(fleet.hash_board(archive, 'A'), fleet.hash_board(tablet, 'A'));
 }
-
-#[test]
-fn in_a_large_fleet_a_tablet_carries_only_the_history_of_its_neighborhood() {
-    let (archive, author, holder, relay, gateway) = (0, 1, 2, 3, 4);
-    for (max_small_fleet_size, is_first_trip_enough) in [(64, true), (1, false)] {
-        let mut fleet = Fleet::new(&["*", "A"]);
-        fleet.tuning.max_small_fleet_size = max_small_fleet_size;
-        for boards in ["A", "Z", ""] {
-            let device = fleet.add_device(boards);
-            fleet.run_meeting(device, archive, false);
-        }
-        let travel = |fleet: &mut Fleet, carrier: usize| {
-            fleet.add(author, "A");
-            fleet.run_meeting(author, archive, false);
-            fleet.run_meeting(carrier, archive, true);
-            fleet.run_meeting(carrier, holder, true);
-            fleet.get_count(holder, 'A') == fleet.get_count(author, 'A')
-        };
-        assert_eq!(travel(&mut fleet, relay), is_first_trip_enough);
-        assert!(travel(&mut fleet, relay), "the relay has met the holder, and did not carry its board");
-        assert!(travel(&mut fleet, gateway), "a device without boards did not carry all history");
-    }
-}

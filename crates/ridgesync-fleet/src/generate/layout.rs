@@ -153,15 +153,10 @@ impl<'a> Layout<'a> {
             relay_budget_bytes: self.options.relay_budget_bytes,
             ..create_relay(format!("tablet-{index:05}"))
         };
-        // Tablets take all history from a relay that is not declared a courier, which only a small fleet can afford.
-        let is_large = self.options.tablets > ridgesync_core::Tuning::default().max_small_fleet_size;
         (self.headquarters().map(create_headquarters))
             .chain((0..self.options.tablets).map(create_tablet))
             .chain((0..self.gateways().len()).map(|index| create_relay(format!("gateway-{index}"))))
-            .chain(
-                (0..self.options.couriers)
-                    .map(|index| Device { courier: is_large, ..create_relay(format!("courier-{index}")) }),
-            )
+            .chain((0..self.options.couriers).map(|index| create_relay(format!("courier-{index}"))))
             .collect()
     }
 

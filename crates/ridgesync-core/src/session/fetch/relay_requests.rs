@@ -14,9 +14,6 @@ use crate::session::wire::{Entries, Inventory, Request, Stream};
 use crate::state::State;
 use crate::{BoardSet, DotSet};
 
-/// The retention checkpoints for which a tablet's surroundings spread their history: two to three days by default.
-const LOCAL_HISTORY_CHECKPOINT_COUNT: usize = 3;
-
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Option<Request> {
     let RequestContext { inputs: Inputs { state, config, .. }, round, .. } = *context;
@@ -80,18 +77,6 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
         && (link.is_known_uplink() || inputs.is_standby())
 }
 
-/// Whether this device carries the archived entries of the whole fleet, whose cost grows with that.
-/// After days without news of an archive, the requests that named its neighbors' boards have expired.
-fn carries_all_history(
-    RequestContext { inputs, peer, .. }: &RequestContext<'_>,
-    inventory: &Inventory,
-) -> bool {
-    inputs.config.is_courier
-        || peer.was_met_partitioned
-        || !inputs.view.has_own_boards()
-        || inventory.archived.count_devices() <= inputs.get_tuning().max_small_fleet_size
-}
-
 /// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries. Unarchived
 /// ones also displace those of a refill.
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
@@ -131,16 +116,8 @@ fn request_archived_entries(context: &RequestContext<'_>, inventory: &Inventory)
     if is_history_metered(&context.inputs, context.link) {
         return None;
     }
-    let mut excluded =
+    let excluded =
         state.whole().union(state.retention().relay_floor()).union(state.retention().trimmed_cut());
-    if !carries_all_history(context, inventory) {
-        // What another tablet holds whole was written near it. Taking the recent part lets that keep spreading once it is archived.
-        if context.inputs.config.is_peer_archive || context.peer.hello.as_ref()?.is_courier {
-            return None;
-        }
-        let checkpoint = state.retention().checkpoints().iter().nth_back(LOCAL_HISTORY_CHECKPOINT_COUNT);
-        checkpoint.into_iter().for_each(|(_, cut)| excluded = excluded.union(cut));
-    }
     let byte_limit = state.budget().count_spare_relay_bytes();
     let is_useful = byte_limit > 0 && !inventory.archived.is_subset(&excluded);
     let entries = Entries {
