@@ -10,6 +10,8 @@ had no scope at all, and a session advanced it before it knew the peer's boards.
 **Fix.** Archived threads that enter a tablet's own scope get new positions, and a live upload follows the scope. The express restarts with the own tier, skips what the earlier scope has brought, and
 reports its position only once it has searched with the peer's scope. A restart also forgets what the session has carried, since the peer may have evicted that.
 
+That alone starved windows of 2 kB, since a tablet to which nothing had been withheld named its scope only on request, behind the express. It now always names it.
+
 **Tests.** `progress/joined_board_alerts_never_reach_restored_archive`, `progress/joiner_gets_latest_alert_last`, `a_restored_archive_gets_the_alerts_of_a_board_that_a_relay_joins` and
 `a_joiner_gets_the_latest_alert_first_wherever_earlier_meetings_were_cut`. The seeded `a_complete_meeting_leaves_no_listed_record_behind` no longer exempts archives.
 

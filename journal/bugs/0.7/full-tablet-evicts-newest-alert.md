@@ -10,6 +10,9 @@ A gateway could evict an unarchived alert of its tablets before an archived one,
 **Fix.** Threads have classes: relayed, cached, seen, with an own unarchived acknowledgement, unacknowledged. A class loses threads only if the log exceeds the limit without the lower ones. Own unarchived alerts
 are never evicted. A tombstone of an eviction ends when one of the alert's boards is joined.
 
+The seeded test then found two faults in this fix. Acknowledgements that arrived before their alert were evicted as relayed, and never sent again (5 of about 300 seeds). The alert's arrival now restarts the own tier.
+And a tablet's own unarchived alerts displaced unacknowledged ones (seed 368). They no longer count against those.
+
 **Tests.** `safety/full_tablet_evicts_newest_alert`, `a_full_tablet_keeps_each_unacknowledged_alert`, `an_alert_that_a_gateway_has_evicted_returns_after_a_join`,
 `eviction_takes_relayed_threads_first_and_unacknowledged_ones_last`, and the seeded `a_complete_meeting_leaves_no_listed_record_behind`, which now has small limits and closings.
 

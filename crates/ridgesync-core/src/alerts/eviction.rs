@@ -54,7 +54,7 @@ enum Class {
     OwnUnarchivedAck,
     /// The user has yet to acknowledge it. On an archive, any holder's user may have.
     Unacknowledged,
-    /// It is never evicted. `MAX_UNARCHIVED_COUNT` bounds these.
+    /// It is never evicted, and takes no room from an unacknowledged one. `MAX_UNARCHIVED_COUNT` bounds these.
     OwnUnarchivedAlert,
 }
 
@@ -109,12 +109,19 @@ impl AlertLog {
         ranked.sort_unstable_by_key(|(rank, _)| *rank);
         let (mut thread_count, mut record_count, mut excess) =
             (self.count_threads(), self.count_records(), Vec::new());
+        let own_start = ranked.partition_point(|((class, ..), _)| *class < Class::OwnUnarchivedAlert);
+        let own_threads = ranked.split_off(own_start);
         let mut last_class = None;
         for ((class, .., id), thread) in ranked {
-            let sixteenths = if last_class.replace(class) == Some(class) { 15 } else { 16 };
-            if class == Class::OwnUnarchivedAlert
-                || thread_count <= capacity.thread_count * sixteenths / 16
-                    && record_count <= capacity.record_count * sixteenths / 16
+            let is_first = last_class.replace(class) != Some(class);
+            if is_first && class == Class::Unacknowledged {
+                thread_count -= own_threads.len();
+                record_count -=
+                    own_threads.iter().map(|(_, thread)| thread.list_records(0).len()).sum::<usize>();
+            }
+            let sixteenths = if is_first { 16 } else { 15 };
+            if thread_count <= capacity.thread_count * sixteenths / 16
+                && record_count <= capacity.record_count * sixteenths / 16
             {
                 break;
             }

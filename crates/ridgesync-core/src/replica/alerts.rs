@@ -112,7 +112,9 @@ pub fn ingest_alerts(
 pub fn expire_alerts(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
     evict_alerts(staging)?;
     let (clock_s, log) = (staging.state.read_alert_clock(now), staging.state.alerts());
-    if log.is_empty() || clock_s < log.clock_s() + staging.state.settings().tuning.alerts.clock_interval_s {
+    // The clock also ends the time for which a left board stays in the scope.
+    let is_idle = log.is_empty() && staging.state.collect_left_alert_boards(true).is_empty();
+    if is_idle || clock_s < log.clock_s() + staging.state.settings().tuning.alerts.clock_interval_s {
         return Ok(());
     }
     change_alerts(staging, AlertChange::Removed(log.list_expired(clock_s)), clock_s)

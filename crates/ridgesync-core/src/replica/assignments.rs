@@ -1,6 +1,7 @@
 //! A board's assignment: a set of other boards, among its properties. Only hosts act on it.
 
 use super::Replica;
+use crate::alerts::LIFETIME_S;
 use crate::error::{ReplicaError, check_limit};
 use crate::state::{AutomaticLeave, Closing, ReplicaSetEvent};
 use crate::store::Store;
@@ -44,8 +45,10 @@ impl<S: Store> Replica<S> {
         self.change_replica_set(join, &leave)?;
         self.set_keep_closed(join, false)?;
         Ok(self.run_staged(|staging, _| {
-            let end_clock_s = staging.state.read_alert_clock(now) + ALERT_GRACE_PERIOD_S;
+            let clock_s = staging.state.read_alert_clock(now);
             leave.iter().try_for_each(|&board| {
+                let is_closed = matches!(staging.state.find_closed_value(board), Some((_, true)));
+                let end_clock_s = clock_s + if is_closed { LIFETIME_S.into() } else { ALERT_GRACE_PERIOD_S };
                 let closing = staging.state.replica_set().closings().get_closing(board);
                 let leave = Some(AutomaticLeave { end_clock_s, was_hidden: false });
                 staging.record(ReplicaSetEvent::ClosingChanged(board, Closing { leave, ..closing }))

@@ -30,7 +30,7 @@ pub enum AlertMessage {
     /// An encoded [`AlertBatch`](crate::alerts::AlertBatch).
     Records(#[serde(with = "serde_bytes")] Vec<u8>),
     Checkpoint(Checkpoint),
-    /// The sender has stored this many further `Records`.
+    /// The sender has stored this many further `Records`, `Withheld` and `LeftBoards`.
     Stored(u32),
     /// The sender has records that it sends only if they are in the receiver's scope.
     ScopeRequest(Tier),
@@ -38,10 +38,10 @@ pub enum AlertMessage {
     Reset,
     /// The sender is an archive, and has lost records that the receiver takes for archived there.
     RefillRequest,
-    /// Alerts that the sender withholds, since the receiver has once confirmed them as an archive. `Stored` counts it as a batch.
+    /// Alerts that the sender withholds, since the receiver has once confirmed them as an archive.
     Withheld(Vec<AlertId>),
-    /// The boards that the sender has left, and whose alerts it still lists. Only a tablet that relays gets them.
-    LeftBoards(BoardSet),
+    /// The boards that the sender has left, and whose alerts it still lists. Then those of the tablets one and two meetings from it.
+    LeftBoards([BoardSet; 3]),
 }
 
 /// The positions that the receiver has reached once it has stored the preceding `Records`.

@@ -10,6 +10,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 
+use self::left_boards::{LeftBoardGossip, record_left_boards};
 pub(super) use self::messages::*;
 use self::receiver::Receiver;
 use self::sender::Sender;
@@ -20,14 +21,13 @@ use super::peer_messages::collect_missing_dots;
 use super::serve::Serve;
 use super::wire::Message;
 use crate::alerts::{AlertBatch, AlertDelivery};
-use crate::{BoardSet, DecodeError, Delivery};
+use crate::{DecodeError, Delivery};
 
 pub(super) struct AlertExchange {
     receiver: Receiver,
     sender: Sender,
     has_requested_refill: bool,
-    /// The boards in this side's last `LeftBoards`.
-    sent_left_boards: BoardSet,
+    left_boards: LeftBoardGossip,
 }
 
 impl AlertExchange {
@@ -37,7 +37,7 @@ impl AlertExchange {
             sender: Sender::new(receiver.get_verified_position()),
             receiver,
             has_requested_refill: false,
-            sent_left_boards: BoardSet::default(),
+            left_boards: LeftBoardGossip::default(),
         }
     }
 
@@ -73,7 +73,10 @@ impl AlertExchange {
             }
             AlertMessage::RefillRequest if is_upload(inputs) => self.receiver.set_refill_due(true),
             AlertMessage::RefillRequest => {}
-            AlertMessage::LeftBoards(boards) => left_boards::record_left_boards(&boards, inputs, channel),
+            AlertMessage::LeftBoards(boards) => {
+                self.receiver.count_batch();
+                record_left_boards(&boards, inputs, channel);
+            }
             AlertMessage::Withheld(ids) => {
                 self.receiver.count_batch();
                 let log = inputs.state.alerts();
@@ -110,7 +113,7 @@ impl AlertExchange {
     ) -> bool {
         self.poll_refill(inputs, peer);
         self.request_refill(inputs, peer, channel);
-        self.send_left_boards(inputs, peer, channel);
+        self.left_boards.poll_boards((&mut self.receiver, &mut self.sender), inputs, peer, channel);
         self.receiver.confirm_batches(channel);
         let has_sent = self.sender.poll_records(serve, inputs, peer, channel);
         self.receiver.set_verified_position(self.sender.get_verified_position());
@@ -146,17 +149,6 @@ impl AlertExchange {
             send_message(AlertMessage::RefillRequest, channel);
         }
         self.receiver.set_refill_due(!peer.is_synced);
-    }
-
-    fn send_left_boards(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
-        if inputs.config.is_peer_archive || !peer.is_relaying() {
-            return;
-        }
-        let boards = inputs.state.collect_left_alert_boards(false);
-        if !boards.is_subset(&self.sent_left_boards) {
-            self.sent_left_boards = boards.clone();
-            send_message(AlertMessage::LeftBoards(boards), channel);
-        }
     }
 
     /// Names this side's own boards, if the peer needs them. A follower has no set tables while its leader downloads.

@@ -29,6 +29,8 @@ struct Progress {
     is_refill_due: bool,
     /// If the peer is an archive, it has checked the withheld alerts up to this position of this device's log.
     verified_position: u32,
+    /// Names the last `LeftBoards` that the peer has received.
+    left_boards_hash: u64,
 }
 
 /// This device has the tier's records on `boards` up to `position` of the peer's log.
@@ -100,6 +102,14 @@ impl Receiver {
     pub fn set_verified_position(&mut self, position: u32) {
         self.has_unsaved_progress |=
             std::mem::replace(&mut self.progress.verified_position, position) != position;
+    }
+
+    pub fn get_left_boards_hash(&self) -> u64 {
+        self.progress.left_boards_hash
+    }
+
+    pub fn set_left_boards_hash(&mut self, hash: u64) {
+        (self.progress.left_boards_hash, self.has_unsaved_progress) = (hash, true);
     }
 
     pub fn count_batch(&mut self) {

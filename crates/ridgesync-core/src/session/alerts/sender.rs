@@ -132,6 +132,10 @@ impl Sender {
         self.has_reached_targets && !self.unconfirmed.iter().any(|batch| batch.is_awaited)
     }
 
+    pub fn has_unconfirmed(&self) -> bool {
+        !self.unconfirmed.is_empty()
+    }
+
     pub fn is_carried_tier_paused(&self) -> bool {
         self.tiers[Tier::Carried as usize].scope == PeerScope::Paused
     }
@@ -532,7 +536,8 @@ impl Sender {
         has_ids
     }
 
-    fn await_confirmation(&mut self, length: usize, upload: Option<AlertBatch>) {
+    /// Counts a message that the peer confirms with `Stored`.
+    pub fn await_confirmation(&mut self, length: usize, upload: Option<AlertBatch>) {
         let withheld_position = self.withheld_position;
         self.unconfirmed.push_back(SentBatch {
             length,

@@ -421,7 +421,7 @@ fn a_joiner_gets_the_latest_alert_first_wherever_earlier_meetings_were_cut() {
 
 #[test]
 fn a_relay_that_meets_a_crew_after_a_closing_downloads_the_alerts_of_that_board() {
-    for relay_boards in ["Z", ""] {
+    for relay_boards in [&["Z"][..], &[""], &["X", "Y", "Z"]] {
         let mut network = Network::for_alerts(&["*", "AB", "AC"]);
         let fleet = &mut network.fleet;
         let id = fleet.send_alert(SENDER, "A", "Evacuate");
@@ -429,10 +429,11 @@ fn a_relay_that_meets_a_crew_after_a_closing_downloads_the_alerts_of_that_board(
         fleet.close_board(ARCHIVE, 'A').unwrap();
         [CREW, SENDER].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
         assert!(fleet.hash_board(CREW, 'A').is_none());
-        let relay = fleet.add_device(relay_boards);
-        fleet.run_meeting(relay, CREW, true);
-        network.meet_by_satellite([relay, ARCHIVE]);
-        network.fleet.run_meeting(relay, CREW, true);
+        let relays = relay_boards.iter().map(|boards| fleet.add_device(boards));
+        let chain = Vec::from_iter([CREW].into_iter().chain(relays));
+        chain.array_windows().for_each(|[near, far]| _ = fleet.run_meeting(*far, *near, true));
+        network.meet_by_satellite([chain[relay_boards.len()], ARCHIVE]);
+        chain.array_windows().rev().for_each(|[near, far]| _ = network.fleet.run_meeting(*far, *near, true));
         assert!(network.fleet.find_alert(CREW, id).is_some(), "relay_boards {relay_boards:?}");
     }
 }
@@ -463,4 +464,39 @@ fn a_tablet_that_left_a_closed_board_gets_its_alerts_for_their_lifetime() {
     fleet.send_alert(ARCHIVE, "A", "For those that keep the board");
     fleet.meet_all();
     assert_eq!(fleet.list_alerts(CREW), []);
+}
+
+#[test]
+fn left_boards_add_no_bytes_to_a_repeated_meeting_or_after_their_alerts_have_expired() {
+    let mut fleet = Fleet::new(&["*", "Z", "ZABCDEFGH"]);
+    let mut idle_fleet = Fleet::new(&["*", "Z", "ZABCDEFGH"]);
+    idle_fleet.change_replica_set(CREW, "", "ABCDEFGH");
+    ('A'..='H').for_each(|board| {
+        [&mut fleet, &mut idle_fleet].into_iter().for_each(|fleet| fleet.close_board(ARCHIVE, board).unwrap())
+    });
+    let [byte_counts, idle_byte_counts] = [fleet, idle_fleet].map(|mut fleet| {
+        fleet.meet_all();
+        fleet.meet_all();
+        let repeated_count = fleet.run_meeting(CREW, SENDER, true);
+        [31, 9].into_iter().for_each(|day_count| fleet.run_clocks(day_count * 86_400));
+        fleet.meet_all();
+        fleet.pass_day();
+        [repeated_count, fleet.run_meeting(CREW, SENDER, true)]
+    });
+    for (byte_count, idle_byte_count) in byte_counts.into_iter().zip(idle_byte_counts) {
+        assert!(byte_count <= idle_byte_count + 4, "{byte_counts:?} B instead of {idle_byte_counts:?} B");
+    }
+}
+
+#[test]
+fn an_assignment_does_not_shorten_the_delivery_on_a_closed_board() {
+    let mut fleet = Fleet::new(&["*", "AB", "ABC"]);
+    let ids = ["A", "B"].map(|board| fleet.send_alert(SENDER, board, "Evacuate"));
+    fleet.close_board(CREW, 'A').unwrap();
+    let leave = ['A', 'B'].map(|board| fleet.boards[&board]);
+    fleet.replicas[CREW].apply_assignment(&[], &leave, fleet.now).unwrap();
+    fleet.flush(CREW);
+    fleet.run_clocks(3 * 86_400);
+    fleet.meet_all();
+    assert_eq!(ids.map(|id| fleet.find_alert(CREW, id).is_some()), [true, false]);
 }

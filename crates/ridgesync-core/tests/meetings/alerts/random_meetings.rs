@@ -148,12 +148,10 @@ impl Execution {
             "{case}: device {device}"
         );
 
-        // An eviction leaves 15/16 of the limit. It takes an unacknowledged alert only if that many others would remain without the seen ones.
+        // An eviction leaves 15/16 of the limit. It takes an unacknowledged alert only if that many such alerts remain.
         let min_count = fleet.tuning.max_alert_count * 15 / 16 * if view.is_archive() { 16 } else { 1 };
-        let is_kept_last = |alert: &&AlertInfo| {
-            view.is_archive() || if alert.is_own { !alert.is_archived } else { !alert.is_acknowledged }
-        };
-        let has_no_room = listed.iter().filter(is_kept_last).count() >= min_count / 2;
+        let has_no_room =
+            if view.is_archive() { listed.len() } else { view.find_alerts(true, 0).1 } >= min_count;
         let unlisted_ack_count = view.count_unarchived_acknowledgements() as usize;
         for (id, boards) in self.sent.iter().filter(|_| listed.len() + unlisted_ack_count >= min_count) {
             let is_own = id.sender().0 as usize == device;
