@@ -50,8 +50,8 @@ The build without the window was a release build, and the other a development bu
 
 - Crew mates each download their boards' alerts from an archive, about 1.7 kB after 48 hours.
 - A relay that sees neither a `Reset` nor missing entries uploads 1 KiB of the archived alerts for other boards. That kilobyte is now a probe: if the archive lacks a record that names it, it asks for the
-  rest (`second_courier_never_refills_alert`), at no cost without a loss. The probe misses a loss that lies behind a kilobyte of later alerts (`later_alerts_hide_a_loss_from_a_relay_that_has_not_met_the_archive`).
-  An exact rule needs the archive's log position in each mark, or a list of ids in each meeting. Both add bytes to every uplink, and were not built.
+  rest (`second_courier_never_refills_alert`), at no cost without a loss. The probe misses a loss that lies behind a kilobyte of later alerts.
+  Release 0.7.0 adds the exact rule: [a list of the withheld ids](alert-order-and-positions.md#lost-alerts-behind-an-uplink).
 
 ## Two consequences
 
