@@ -140,4 +140,4 @@ A slot has stamps but no dots, and a write-off has a dot but no stamp. The store
 
 The dots would add about 19,500 bytes to a catch-up of 155,700, or 12% (the mean of eight tablets): 12,500 for the writers of 18,400 entries under an adaptive model by board, and 6,900 for their sequence numbers.
 That leaves out 1,900 stamps from other boards, uploads and joins, and any gain in the stamps' model. Every fleet would pay it, and slots, slices and all their codec models would change.
-It is the one known way to close this limit.
+It is the one known way to close this limit, and [release 0.7.0 has built it](version-dots.md).

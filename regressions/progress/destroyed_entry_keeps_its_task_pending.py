@@ -38,8 +38,9 @@ sync_through(archive, editor)
 for lost_id in (move_id, old_id):
     fleet.request_write_off(lost_id, archive)
 sync_through(archive, editor, must_complete=False)
-state = archive.read_snapshot(boards=[destination])["boards"][destination]
+state = archive.read_snapshot()["boards"]
 check_condition(
-    state["items"].get("task", {}).get("fields") == {"crew": "C-7", "status": "done"},
+    state[source]["items"].get("task", {}).get("fields") == {"crew": "C-7", "status": "done"}
+    and state[destination] == {"items": {}},
     f"the archive lists {archive.get_status()['missing']} as missing, and shows {state}",
 )

@@ -6,7 +6,7 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
-from support.substitute import create_log_gap, locate_task
+from support.substitute import check_task_returned, create_log_gap
 
 REQUEST_TIMEOUT_S = 10
 
@@ -43,8 +43,8 @@ def run_scenario(has_log_gap):
     meet_archive(mover, editor)
     restore_and_write_off()
     meet_archive(editor, crew)
-    if locate_task(archive, first, second, has_log_gap) == first:
-        crew.commit_operations(build_move(first, "task", second))
+    check_task_returned(archive, first)
+    crew.commit_operations(build_move(first, "task", second))
     crew.commit_operations(build_move(second, "task", first))
     meet_archive(crew, mover, editor)
     if not IS_CONTROL:

@@ -8,7 +8,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_move, build_set
-from support.substitute import create_log_gap, locate_task
+from support.substitute import check_task_returned, create_log_gap
 
 
 def run_scenario(has_log_gap):
@@ -38,11 +38,11 @@ def run_scenario(has_log_gap):
         late.sync_with(archive)
     fleet.request_write_off(lost_id, archive)
     sync_through(archive, editor)
-    board = locate_task(archive, source, destination, has_log_gap)
+    check_task_returned(archive, source)
     sync_through(archive, late, editor)
     expected = {"priority": "high", "note": "Two dogs"}
     for node in (archive, late):
-        fields = node.read_items(board)["task"]["fields"]
+        fields = node.read_items(source)["task"]["fields"]
         check_condition(fields == expected, f"{node.name} shows {fields}, expected {expected}")
     fleet.close()
 

@@ -8,7 +8,7 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_move, build_set
-from support.substitute import create_log_gap, locate_task
+from support.substitute import check_task_returned, create_log_gap
 
 
 def run_scenario(has_log_gap):
@@ -34,13 +34,13 @@ def run_scenario(has_log_gap):
     editor.sync_with(archive, metered=True)
     fleet.request_write_off(lost_id, archive)
     sync_through(archive, editor, crew)
-    board = locate_task(archive, first, second, has_log_gap)
+    check_task_returned(archive, first)
     # The mover was only offline, so no transaction is lost.
     sync_through(archive, mover)
     print("after the reissue:", archive.read_items(second))
     if IS_CONTROL:
         crew.sync_with(archive)
-    crew.commit_operations(build_move(second if IS_CONTROL else board, "task", third))
+    crew.commit_operations(build_move(second if IS_CONTROL else first, "task", third))
     sync_through(archive, crew, mover, editor)
     expected = {"priority": "urgent", "crew": 7, "note": "Two dogs"}
     for node in (archive, crew):

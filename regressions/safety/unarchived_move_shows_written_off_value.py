@@ -1,9 +1,9 @@
-"""Expected: a mate that has rebased shows the move of a tablet that has not heard of a write-off. Once an archive has
-that move, the mate shows no written-off value.
-Limit: until then, the mate shows the value that the move has carried (docs/reference/guarantees.md).
+"""Expected: a tablet never shows a written-off value without the rest of its transaction.
+0.6.0: a move from a tablet that has not heard of the write-off brings the value, until an archive has that move.
+Neither tablet has the value that the lost one had overwritten, so the mate lists the task as pending until then.
 """
 
-from support.case import check_condition
+from support.case import IS_CONTROL, check_condition
 from support.meetings import complete_meeting
 from support.operations import build_move
 from support.written_off_move import WrittenOffValue
@@ -14,6 +14,9 @@ scenario.write_off_value()
 complete_meeting(mate, scenario.archive, relay=False, metered=True)
 mover.commit_operations(build_move(scenario.boards["A"], "task", scenario.boards["C"]))
 mover.sync_with(mate)
-check_condition("task" in mate.read_items(scenario.boards["C"]), "the mate does not show the move")
+boards = mate.read_snapshot()["boards"]
+pending = boards[scenario.boards["C"]].get("pending", {}).get("task", {})
+is_withheld = (pending.get("fields"), pending.get("missing_fields")) == ({}, ["crew", "title"])
+check_condition(scenario.is_atomic(mate, "B") or (is_withheld and not IS_CONTROL), f"the mate shows {boards}")
 complete_meeting(mate, scenario.archive, relay=False, metered=True)
 check_condition(scenario.is_atomic(mate, "B"), f"the mate shows {mate.read_snapshot()['boards']}")

@@ -1,7 +1,4 @@
-"""Sets up an archive that writes substitutes for written-off values.
-
-With a whole log it excludes them as lost versions instead, and writes only tombstones with the lowest stamp.
-"""
+"""Sets up an archive whose log lacks an operation on a task, so that it cannot search that task for lost versions."""
 
 import signal
 
@@ -25,8 +22,6 @@ def create_log_gap(fleet: Fleet, archive: Node, board: str, name: str = "note", 
     archive.start().send_request("GET", f"/v1/boards/{board}/item/history?id=task")
 
 
-def locate_task(archive: Node, source: str, destination: str, has_log_gap: bool) -> str:
-    """Returns the board of `task` after the write-off. Only with substitutes does it stay on `destination`."""
-    board = destination if has_log_gap else source
-    assert "task" in archive.read_items(board), f"has_log_gap is {has_log_gap}: {archive.read_snapshot()}"
-    return board
+def check_task_returned(archive: Node, source: str) -> None:
+    """Checks that the write-off of its move has left `task` on `source`, also if the log has a gap."""
+    assert "task" in archive.read_items(source), archive.read_snapshot()

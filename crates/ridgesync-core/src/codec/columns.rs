@@ -52,6 +52,12 @@ pub enum Column {
     PayloadValues,
     /// Field stamps that moves and repairs carry.
     PayloadStamps,
+    /// The dots of versions that both sides have, or that an earlier stamp has had.
+    VersionReferences,
+    /// The writers of the other versions.
+    VersionWriters,
+    /// Their sequence numbers.
+    VersionSequences,
 }
 
 /// Bits by column.

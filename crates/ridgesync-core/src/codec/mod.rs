@@ -29,7 +29,7 @@ mod writers;
 
 /// The version of the compact encodings. Two devices use them only if theirs are equal, and otherwise the plain and
 /// bulk ones, which never change.
-pub const CODEC_VERSION: u32 = 1;
+pub const CODEC_VERSION: u32 = 2;
 
 pub use board_sets::{decode_board_set, encode_board_set};
 pub use bulk::{

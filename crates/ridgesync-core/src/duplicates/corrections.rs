@@ -74,6 +74,7 @@ fn negate_additions(slice: &[u8]) -> Vec<u8> {
                 stated_count: None,
                 time: None,
                 field_stamps: Vec::new(),
+                dot: None,
                 facts: None,
                 effect,
                 ..operation

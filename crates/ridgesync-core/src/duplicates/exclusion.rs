@@ -1,6 +1,7 @@
-//! Entries as boards apply them that exclude some void copies.
+//! Entries as boards apply them that exclude some void copies and written-off entries.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
@@ -11,42 +12,45 @@ use crate::entry::Exemption;
 use crate::items::{Effect, ItemKey, SliceOperation, parse_slice};
 use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
 
-/// The void copies that a device's boards are computed without.
+/// The void copies and the written-off entries that a device's boards are computed without.
 #[derive(Clone, Copy)]
 pub(crate) struct Exclusion<'a> {
     index: &'a CopyIndex,
     dots: &'a DotSet,
+    write_offs: &'a DotSet,
+    /// Those of `write_offs` that the boards show until they are replaced.
+    shown_write_offs: &'a DotSet,
 }
 
+type CopyWrites<'a> = SmallVec<[&'a CopyWrite; 2]>;
+
 impl<'a> Exclusion<'a> {
-    pub fn new(index: &'a CopyIndex, dots: &'a DotSet) -> Self {
-        Self { index, dots }
+    pub fn new(
+        index: &'a CopyIndex,
+        dots: &'a DotSet,
+        [write_offs, shown_write_offs]: [&'a DotSet; 2],
+    ) -> Self {
+        Self { index, dots, write_offs, shown_write_offs }
     }
 
     /// What `board` applies of its `slice` of `entry`.
     #[inline]
     pub fn filter_slice<'s>(self, entry: EntryRef<'_>, board: BoardId, slice: &'s [u8]) -> Cow<'s, [u8]> {
-        if self.dots.is_empty() {
+        if self.is_empty() {
             return slice.into();
         }
         if self.dots.contains(entry.dot) {
             return Cow::default();
         }
-        let collect_void_stamps =
-            |operation: &SliceOperation<'_>, is_redirected: bool| -> SmallVec<[Stamp; 2]> {
-                let writes = self.list_copyable_writes(board, operation);
-                writes
-                    .filter(|write| {
-                        write.entry_stamp < entry.stamp && !entry.has_exemption(Exemption::new(write.dot))
-                    })
-                    // The versions of earlier redirected operations go to the same item.
-                    .filter(|write| !(is_redirected && self.index.is_redirection(write.dot)))
-                    .map(|write| write.item.stamp)
-                    .collect()
-            };
+        let find_lost = |dot: Dot| {
+            self.find_reissue(dot).filter(|reissue| !entry.has_exemption(Exemption::for_reissue(*reissue)))
+        };
+        let has_lost_version =
+            |operation: &SliceOperation<'_>| operation.list_lost_sources(find_lost).next().is_some();
         let is_unchanged = |operation: SliceOperation<'_>| {
-            collect_void_stamps(&operation, false).is_empty()
+            self.collect_void_writes((entry, board), &operation, false).is_empty()
                 && self.find_target(entry.dot, board, operation.key()).is_none()
+                && !has_lost_version(&operation)
         };
         if parse_slice(slice).all(is_unchanged) {
             return slice.into();
@@ -54,14 +58,17 @@ impl<'a> Exclusion<'a> {
         let mut filtered = Vec::with_capacity(slice.len());
         for mut operation in parse_slice(slice) {
             let target = self.find_target(entry.dot, board, operation.key());
-            let mut void_stamps = collect_void_stamps(&operation, target.is_some());
+            let mut writes = self.collect_void_writes((entry, board), &operation, target.is_some());
             if let Some(target) = target {
                 operation.redirect((target.birth, target.incarnation), entry.stamp, target.void_stamp);
-                void_stamps.extend(collect_void_stamps(&operation, true));
-                void_stamps.push(target.void_stamp);
+                writes.extend(self.collect_void_writes((entry, board), &operation, true));
             }
-            if !void_stamps.is_empty() {
-                operation.remove_void_versions(board, entry.stamp, &void_stamps);
+            if !writes.is_empty() || target.is_some() {
+                let create_stamp = target.map(|target| target.void_stamp);
+                self.remove_void_versions(&mut operation, (board, entry.stamp), &writes, create_stamp);
+            }
+            if has_lost_version(&operation) {
+                operation.remove_lost_versions(board, |dot| find_lost(dot).is_some());
             }
             operation.write(&mut filtered);
         }
@@ -70,7 +77,7 @@ impl<'a> Exclusion<'a> {
 
     /// Whether boards apply anything but the slices of `entry`.
     pub fn changes_entry(self, entry: EntryRef<'_>) -> bool {
-        !self.dots.is_empty()
+        !self.is_empty()
             && entry.slices().any(|(board, slice)| self.filter_slice(entry, board, slice) != slice)
     }
 
@@ -82,22 +89,24 @@ impl<'a> Exclusion<'a> {
         })
     }
 
-    /// The exemptions of a new local entry with `slices`. Another write can have the stamp of a void one. Without them, each
-    /// repair that carries it would be filtered, and written again. They also tell an edit of a void item from one of another
-    /// item with its birth.
-    pub fn list_exemptions(self, slices: &[(BoardId, Vec<u8>)]) -> impl Iterator<Item = Exemption> + use<> {
-        let mut dots = std::collections::BTreeSet::new();
-        for (board, slice) in slices.iter().filter(|_| !self.dots.is_empty()) {
+    /// The exemptions of a new local entry with `stamp` and `slices`, with which these boards apply it unchanged. Their number
+    /// does not grow with that of the void copies.
+    pub fn list_exemptions(self, stamp: Stamp, slices: &[(BoardId, Vec<u8>)]) -> BTreeSet<Exemption> {
+        let mut exemptions = BTreeSet::new();
+        for (board, slice) in slices.iter().filter(|_| !self.is_empty()) {
             for operation in parse_slice(slice) {
-                let creates = self
-                    .list_writes(*board, operation.key())
-                    .filter(|write| write.item.is_create() && self.index.may_create_other_items(write.dot));
-                dots.extend(
-                    self.list_copyable_writes(*board, &operation).chain(creates).map(|write| write.dot),
-                );
+                let reissues = operation.list_lost_sources(|dot| self.find_reissue(dot));
+                exemptions.extend(reissues.map(Exemption::for_reissue));
+                let writes = self.collect_copyable_writes((*board, stamp), &operation);
+                if operation.stated_count.is_some() && !writes.is_empty() {
+                    exemptions.insert(compute_item_exemption(&writes));
+                }
+                let named = self.list_matching_writes(&operation, (*board, stamp), &writes);
+                let named = named.into_iter().chain(self.list_ambiguous_arrivals(*board, operation.key()));
+                exemptions.extend(named.map(|write| Exemption::new(write.dot)));
             }
         }
-        dots.into_iter().map(Exemption::new)
+        exemptions
     }
 
     /// Whether an excluded copy or a redirected operation writes the item of `key` on `board`.
@@ -145,13 +154,101 @@ impl<'a> Exclusion<'a> {
         self.index.list_writes(board, key).filter(move |write| self.dots.contains(write.dot))
     }
 
-    /// The excluded writes that can have changed `operation`. An update takes nothing from its author's slot.
-    fn list_copyable_writes(
-        self,
-        board: BoardId,
-        operation: &SliceOperation<'_>,
-    ) -> impl Iterator<Item = &'a CopyWrite> {
-        let key = (!matches!(operation.effect, Effect::Update { .. })).then(|| operation.key());
-        key.into_iter().flat_map(move |key| self.list_writes(board, key))
+    #[inline]
+    fn is_empty(self) -> bool {
+        self.dots.is_empty() && self.write_offs.is_empty()
     }
+
+    /// If the boards exclude the written-off `dot`, the reissue that alone brings its versions back.
+    fn find_reissue(self, dot: Dot) -> Option<Dot> {
+        let is_excluded = |dot: &Dot| self.write_offs.contains(*dot) && !self.shown_write_offs.contains(*dot);
+        let reissue =
+            self.index.list_reissues(Some(dot).filter(is_excluded)?).find(|dot| !is_excluded(dot))?;
+        (!self.shown_write_offs.contains(reissue)).then_some(reissue)
+    }
+
+    /// The excluded writes that can have changed `operation`, on a board and in an entry with a stamp. An update takes nothing
+    /// from its author's slot.
+    fn collect_copyable_writes(
+        self,
+        (board, entry_stamp): (BoardId, Stamp),
+        operation: &SliceOperation<'_>,
+    ) -> CopyWrites<'a> {
+        if self.dots.is_empty() || matches!(operation.effect, Effect::Update { .. }) {
+            return CopyWrites::new();
+        }
+        self.list_writes(board, operation.key()).filter(|write| write.entry_stamp < entry_stamp).collect()
+    }
+
+    /// Those of [`Exclusion::collect_copyable_writes`] for which `entry` has no exemption.
+    fn collect_void_writes(
+        self,
+        (entry, board): (EntryRef<'_>, BoardId),
+        operation: &SliceOperation<'_>,
+        is_redirected: bool,
+    ) -> CopyWrites<'a> {
+        let mut writes = self.collect_copyable_writes((board, entry.stamp), operation);
+        if writes.is_empty() || entry.has_exemption(compute_item_exemption(&writes)) {
+            return CopyWrites::new();
+        }
+        // The versions of earlier redirected operations go to the same item.
+        writes.retain(|write| {
+            !(entry.has_exemption(Exemption::new(write.dot))
+                || is_redirected && self.index.is_redirection(write.dot))
+        });
+        writes
+    }
+
+    /// Removes from `operation` the versions of `writes`, and of the void create with `create_stamp`.
+    fn remove_void_versions(
+        self,
+        operation: &mut SliceOperation<'_>,
+        position: (BoardId, Stamp),
+        writes: &[&CopyWrite],
+        create_stamp: Option<Stamp>,
+    ) {
+        let void_stamps = Vec::from_iter(writes.iter().map(|write| write.item.stamp).chain(create_stamp));
+        operation.remove_void_versions(position, &void_stamps, |version| {
+            Some(version) == create_stamp || writes.iter().any(|write| self.index.has_written(write, version))
+        });
+    }
+
+    /// Those of `writes` that would remove something from the new `operation`: a version without a dot that has their stamp, one
+    /// that a reissue has brought back, or a minimum version. Each repair with that would be filtered, and written again.
+    fn list_matching_writes(
+        self,
+        operation: &SliceOperation<'_>,
+        position: (BoardId, Stamp),
+        writes: &[&'a CopyWrite],
+    ) -> CopyWrites<'a> {
+        let is_changed = |writes: &[&CopyWrite]| {
+            let mut filtered = operation.clone();
+            self.remove_void_versions(&mut filtered, position, writes, None);
+            (&filtered.effect, filtered.facts) != (&operation.effect, operation.facts)
+        };
+        match !writes.is_empty() && is_changed(writes) {
+            true => writes.iter().copied().filter(|write| is_changed(&[write])).collect(),
+            false => CopyWrites::new(),
+        }
+    }
+
+    /// The excluded creates and moves of `key`, if one of those copies has created another item than the copy that counts. Their
+    /// exemptions tell an operation on that void item from one on another item with its birth.
+    fn list_ambiguous_arrivals(self, board: BoardId, key: ItemKey<'_>) -> CopyWrites<'a> {
+        let is_ambiguous =
+            |write: &CopyWrite| write.item.is_create() && self.index.may_create_other_items(write.dot);
+        match self.list_writes(board, key).any(is_ambiguous) {
+            true => {
+                self.list_writes(board, key).filter(|write| write.item.kind != WriteKind::Other).collect()
+            }
+            false => CopyWrites::new(),
+        }
+    }
+}
+
+fn compute_item_exemption(writes: &[&CopyWrite]) -> Exemption {
+    let mut dots = Vec::from_iter(writes.iter().map(|write| write.dot));
+    dots.sort_unstable();
+    dots.dedup();
+    Exemption::for_item(&dots)
 }

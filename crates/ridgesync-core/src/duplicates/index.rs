@@ -44,18 +44,18 @@ pub(crate) struct CopyIndex {
     redirection_ids_by_item: HashMap<Vec<u8>, Vec<Dot>>,
     /// The dots that stand for reports of lost versions. They are void in every cut.
     lost_version_ids: DotSet,
+    /// For each written-off dot, that of its reissue.
+    reissues: HashMap<Dot, Dot>,
 }
 
 impl CopyIndex {
-    /// `find_current_dot` returns the dot of the reissue of a written-off entry, and any other dot unchanged.
-    pub fn new<'a>(
-        notices: impl Iterator<Item = &'a Notice> + Clone,
-        find_current_dot: impl Fn(Dot) -> Dot,
-    ) -> Self {
+    /// `reissues` has each written-off dot with that of its reissue.
+    pub fn new<'a>(notices: impl Iterator<Item = &'a Notice> + Clone, reissues: HashMap<Dot, Dot>) -> Self {
+        let mut index = Self { reissues, ..Self::default() };
         let get_retry =
             |notice: &Notice| if let Notice::ProvenRetry { dot } = notice { Some(*dot) } else { None };
-        let retries = BTreeSet::from_iter(notices.clone().filter_map(get_retry).map(&find_current_dot));
-        let mut index = Self::default();
+        let retries =
+            BTreeSet::from_iter(notices.clone().filter_map(get_retry).map(|dot| index.find_current_dot(dot)));
         for copies in notices.clone().filter_map(Notice::get_copies) {
             let mut ranks = Vec::new();
             let mut originals =
@@ -63,7 +63,7 @@ impl CopyIndex {
             let has_differing_creates =
                 originals.next().is_some_and(|first| originals.any(|hash| hash != first));
             for copy @ &RequestCopy { is_correction, wall_s, stamp, .. } in copies {
-                let dot = find_current_dot(copy.dot);
+                let dot = index.find_current_dot(copy.dot);
                 ranks.push(Rank {
                     is_correction,
                     is_proven_retry: retries.contains(&dot),
@@ -131,6 +131,25 @@ impl CopyIndex {
             };
             writes.push(CopyWrite { dot, entry_stamp: copy.stamp, item: write.clone() });
         }
+    }
+
+    /// `dot`, and if that is written off its reissue, which can be written off in turn.
+    pub(super) fn list_reissues(&self, dot: Dot) -> impl Iterator<Item = Dot> {
+        std::iter::successors(Some(dot), |dot| self.reissues.get(dot).copied())
+    }
+
+    fn find_current_dot(&self, dot: Dot) -> Dot {
+        self.list_reissues(dot).last().unwrap_or(dot)
+    }
+
+    /// Whether `write` has written `version`. A version without a dot, and a report of lost versions, have only their stamps.
+    pub(super) fn has_written(&self, write: &CopyWrite, version: Stamp) -> bool {
+        let is_same_entry = |dot: Dot| {
+            let source = self.redirections.get(&write.dot).map_or(write.dot, |redirection| redirection.dot);
+            self.lost_version_ids.contains(source)
+                || self.find_current_dot(source) == self.find_current_dot(dot)
+        };
+        write.item.stamp == version && version.dot().is_none_or(is_same_entry)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -236,7 +255,7 @@ impl CopyIndex {
             || self.has_written_slot(
                 &dots.intersection(&self.lost_version_ids),
                 (board, slots),
-                |slot, stamp| slot.parse().has_version_from(stamp),
+                |slot, stamp| slot.parse().list_versions().any(|version| version >= stamp),
             )
     }
 

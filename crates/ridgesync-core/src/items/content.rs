@@ -55,11 +55,13 @@ impl<'a> Register<'a> {
         Self { name, stamp, address: Address { stamp: arrival, board }, value: Some(value) }
     }
 
-    /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value.
+    /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value. The dots
+    /// decide only between registers that are otherwise equal, so that all holders keep the same one.
     #[inline]
     pub(super) fn rank(&self) -> impl Ord + use<'a> {
         let is_unmoved_value = self.address.stamp == Stamp::ZERO && self.value.is_some();
-        (self.stamp, self.address.stamp, is_unmoved_value, self.address.board, self.value)
+        let dots = (self.stamp.dot(), self.address.stamp.dot());
+        (self.stamp, self.address.stamp, is_unmoved_value, self.address.board, self.value, dots)
     }
 }
 
@@ -119,7 +121,7 @@ impl<'a> Content<'a> {
     /// Merges `other` into the content on `board`. Returns whether a value was added.
     #[inline]
     pub(super) fn merge<'b: 'a>(&mut self, board: BoardId, other: &Content<'b>) -> bool {
-        self.created = self.created.max(other.created);
+        self.created = self.created.max_version(other.created);
         // A field that is listed as being on `board` loses to its value.
         for &field in &other.absent {
             self.merge_register(board, field.into());
@@ -170,7 +172,8 @@ impl<'a> Content<'a> {
     #[inline]
     pub(super) fn write_addresses(&self, mut base: Address, output: &mut Vec<u8>) {
         for field in &self.fields {
-            let is_explicit = field.arrival != Stamp::ZERO && field.arrival != base.stamp;
+            let is_explicit =
+                field.arrival != Stamp::ZERO && field.arrival.to_version() != base.stamp.to_version();
             output.push(u8::from(field.arrival != Stamp::ZERO) + u8::from(is_explicit));
             if is_explicit {
                 write_stamp(output, field.arrival, field.stamp);
@@ -182,8 +185,10 @@ impl<'a> Content<'a> {
         for field in &self.absent {
             write_prefixed(output, field.name);
             write_stamp(output, field.stamp, std::mem::replace(&mut previous_stamp, field.stamp));
-            let (has_stamp, has_board) =
-                (field.address.stamp != base.stamp, field.address.board != base.board);
+            let (has_stamp, has_board) = (
+                field.address.stamp.to_version() != base.stamp.to_version(),
+                field.address.board != base.board,
+            );
             output.push(u8::from(has_stamp) | u8::from(has_board) << 1);
             if has_stamp {
                 write_stamp(output, field.address.stamp, field.stamp);

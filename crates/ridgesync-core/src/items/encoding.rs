@@ -6,7 +6,7 @@ use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use crate::types::stamp::TailElement;
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
-use crate::{BoardId, DecodeError, Stamp};
+use crate::{BoardId, DecodeError, Dot, Stamp, WriterId};
 
 /// A field that is written with the entry's own stamp.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -259,34 +259,115 @@ fn is_valid_text(text: &[u8], max_length: usize) -> bool {
     text.len() <= max_length && (text.is_ascii() || str::from_utf8(text).is_ok())
 }
 
+/// The forms of a dot that differs from that of the base, in the low bits of the counter that follows the escape.
+const NO_DOT: u64 = 0;
+const SAME_WRITER: u64 = 1;
+const OTHER_WRITER: u64 = 2;
+const DOT_FORM_BITS: u32 = 2;
+
 /// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`. The number of further
 /// elements is in the bits above that counter, and those follow it.
+///
+/// The dot is that of `base`, unless the counter of `base` comes first as an escape. The real counter and the dot then follow.
 #[inline(always)]
 pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
-    let has_counter = stamp.counter() != base.counter() || stamp.has_tail();
+    let has_dot = stamp.dot() != stamp.with_dot(base.dot()).dot();
+    let has_counter = stamp.counter() != base.counter() || stamp.has_tail() || has_dot;
     write_signed(output, (stamp.seconds() as i64 - base.seconds() as i64) << 1 | i64::from(has_counter));
+    if !has_counter {
+        return;
+    }
+    let element_count = if stamp.has_tail() { stamp.list_tail().count() as u64 } else { 0 };
+    let counter = element_count << Stamp::COUNTER_BITS | u64::from(stamp.counter());
+    match has_dot {
+        true => write_counter_and_dot(output, counter, stamp.dot(), base),
+        false => write_varint(output, counter),
+    }
     if stamp.has_tail() {
-        write_counter_and_tail(output, stamp);
-    } else if has_counter {
-        write_varint(output, stamp.counter().into());
+        write_tail(output, stamp);
     }
 }
 
 #[inline(always)]
 pub(super) fn read_stamp(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
     let head = reader.read_signed()?;
-    let counter = if head & 1 == 0 { base.counter().into() } else { reader.read_varint()? };
+    let (mut counter, mut dot) = (base.counter().into(), base.dot());
+    if head & 1 != 0 {
+        match reader.read_varint()? {
+            escape if escape == counter => (counter, dot) = read_counter_and_dot(reader, base)?,
+            other => counter = other,
+        }
+    }
     let first = Stamp::new(base.seconds().wrapping_add_signed(head >> 1), counter);
     match counter >> Stamp::COUNTER_BITS {
-        0 => Ok(first),
-        element_count => read_tail(reader, first, element_count),
+        0 => Ok(first.with_dot(dot)),
+        element_count => Ok(read_tail(reader, first, element_count)?.with_dot(dot)),
     }
 }
 
+/// Like [`write_stamp`], for a stamp that is no version, and so keeps no dot.
+#[inline(always)]
+pub(super) fn write_time(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
+    write_stamp(output, stamp.with_dot(None), base.with_dot(None));
+}
+
+#[inline(always)]
+pub(super) fn read_time(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
+    Ok(read_stamp(reader, base.with_dot(None))?.with_dot(None))
+}
+
+#[inline]
+pub(super) fn write_dot(output: &mut Vec<u8>, dot: Dot) {
+    output.extend_from_slice(&dot.writer.0.to_le_bytes());
+    write_varint(output, dot.sequence.into());
+}
+
+#[inline]
+pub(super) fn read_dot(reader: &mut Reader<'_>) -> Result<Dot, DecodeError> {
+    check_dot(Dot::new(WriterId(reader.read_u64()?), reader.read_varint_u32()?))
+}
+
+#[inline]
+fn check_dot(dot: Dot) -> Result<Dot, DecodeError> {
+    match dot.is_valid() {
+        true => Ok(dot),
+        false => Err(DecodeError::Malformed("the sequence number of a version is out of range")),
+    }
+}
+
+#[inline]
+fn write_counter_and_dot(output: &mut Vec<u8>, counter: u64, dot: Option<Dot>, base: Stamp) {
+    write_varint(output, base.counter().into());
+    match (dot, base.dot()) {
+        (None, _) => write_varint(output, counter << DOT_FORM_BITS | NO_DOT),
+        (Some(dot), Some(base)) if dot.writer == base.writer => {
+            write_varint(output, counter << DOT_FORM_BITS | SAME_WRITER);
+            write_signed(output, i64::from(dot.sequence) - i64::from(base.sequence));
+        }
+        (Some(dot), _) => {
+            write_varint(output, counter << DOT_FORM_BITS | OTHER_WRITER);
+            write_dot(output, dot);
+        }
+    }
+}
+
+#[inline]
+fn read_counter_and_dot(reader: &mut Reader<'_>, base: Stamp) -> Result<(u64, Option<Dot>), DecodeError> {
+    let head = reader.read_varint()?;
+    let dot = match (head & ((1 << DOT_FORM_BITS) - 1), base.dot()) {
+        (NO_DOT, _) => None,
+        (SAME_WRITER, Some(base)) => {
+            let sequence = base.sequence.wrapping_add(reader.read_signed()? as u32);
+            Some(check_dot(Dot::new(base.writer, sequence))?)
+        }
+        (OTHER_WRITER, _) => Some(read_dot(reader)?),
+        _ => return Err(DecodeError::Malformed("the dot of a version has an unknown form")),
+    };
+    Ok((head >> DOT_FORM_BITS, dot))
+}
+
 #[cold]
-fn write_counter_and_tail(output: &mut Vec<u8>, stamp: Stamp) {
-    let element_count = stamp.list_tail().count() as u64;
-    write_varint(output, element_count << Stamp::COUNTER_BITS | u64::from(stamp.counter()));
+fn write_tail(output: &mut Vec<u8>, stamp: Stamp) {
     for element in stamp.list_tail() {
         write_varint(output, element.distance_s);
         write_varint(output, element.counter);

@@ -111,6 +111,7 @@ impl Slot {
             stated_count: None,
             time: None,
             field_stamps: Vec::new(),
+            dot: None,
             facts: None,
             effect: Effect::Repair { content, locations: SmallVec::new() },
         })

@@ -185,6 +185,8 @@ impl<'a> SlotData<'a> {
             let (current, is_new) = find_or_insert(&mut self.locations, location);
             if is_new || location.stamp > current.stamp {
                 (*current, has_changed) = (location, true);
+            } else {
+                current.stamp = current.stamp.max_version(location.stamp);
             }
         }
         has_changed
@@ -196,7 +198,7 @@ impl<'a> SlotData<'a> {
             return false;
         }
         if let Effect::Create { counters, .. } = &operation.effect {
-            self.content.created = self.content.created.max(stamp);
+            self.content.created = self.content.created.max_version(stamp);
             for &Amount { name, value } in counters {
                 self.merge_counter(Counter {
                     name,

@@ -50,10 +50,13 @@ mod translation;
 mod unjoined_copies;
 mod unlogged;
 mod value;
+mod version_dots;
 mod void_versions;
 mod write_stamps;
 
 pub use self::blob_reference::{BlobHash, BlobReference, MAX_BLOB_SIZE};
+pub use self::version_dots::assign_dot;
+pub(crate) use self::void_versions::{build_undeletion, find_overruled_delete};
 pub(crate) use board::strip_suffix;
 pub use board::{BoardMap, BoardState, apply_entry};
 pub(crate) use chunk::SlotFilter;
@@ -109,5 +112,4 @@ pub(crate) use translation::{
 };
 pub use translation::{OperationFilter, ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
-pub(crate) use void_versions::{build_undeletion, find_overruled_delete};
 pub(crate) use write_stamps::CommitTime;

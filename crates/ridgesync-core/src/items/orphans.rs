@@ -129,6 +129,7 @@ pub fn build_orphan_repair(
         stated_count: None,
         time: Some(WriteTime { wall_s, stamp: SUBSTITUTE_CREATE_STAMP }),
         field_stamps: Vec::new(),
+        dot: None,
         facts: None,
         effect: Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() },
     };

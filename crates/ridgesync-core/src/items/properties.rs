@@ -152,6 +152,7 @@ fn build_slice<'a>(
         stated_count: None,
         time,
         field_stamps,
+        dot: None,
         facts: None,
         effect,
     }

@@ -139,6 +139,7 @@ impl<'a> RepairScope<'a> {
                     stated_count: None,
                     time: None,
                     field_stamps: Vec::new(),
+                    dot: None,
                     facts: None,
                     effect,
                 },

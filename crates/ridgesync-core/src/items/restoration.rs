@@ -429,6 +429,7 @@ mod tests {
                 stated_count,
                 time: None,
                 field_stamps: Vec::new(),
+                dot: None,
                 facts: None,
                 effect,
             }

@@ -3,13 +3,14 @@
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, read_time, write_list,
+    write_stamp, write_time,
 };
-use super::facts::FACTS_KIND;
+use super::facts::{FACTS_KIND, read_preamble, write_preamble};
 use super::value::to_str;
 use super::{Address, Birth, Content, Field, ItemKey, Location, OperationFacts, StampedField, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
-use crate::{BoardId, DecodeError, EntryRef, Stamp};
+use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 const KIND_MASK: u8 = 7;
 const HAS_INCARNATION: u8 = 8;
@@ -38,6 +39,8 @@ pub struct SliceOperation<'a> {
     pub time: Option<WriteTime>,
     /// The fields that it writes with another stamp than that of `time`, ascending by name. Empty without a `time`.
     pub field_stamps: Vec<FieldStamp<'a>>,
+    /// The transaction of a client's operation on a task, since release 0.7. A reissue keeps that of its original.
+    pub dot: Option<Dot>,
     /// `None` for a repair, and for an operation of a release before 0.6.
     pub facts: Option<OperationFacts>,
     /// What changes.
@@ -127,14 +130,14 @@ impl<'a> SliceOperation<'a> {
     /// The stamp that the operation writes to the location and the counters, if its entry has `entry_stamp`.
     #[inline]
     pub fn get_stamp(&self, entry_stamp: Stamp) -> Stamp {
-        self.time.map_or(entry_stamp, |time| time.stamp)
+        self.time.map_or(entry_stamp, |time| time.stamp).with_dot(self.dot)
     }
 
     /// The stamp that the field `name` has if the operation writes it. A field that a move only copies has another.
     #[inline]
     pub fn get_field_stamp(&self, name: &[u8], entry_stamp: Stamp) -> Stamp {
         match self.field_stamps.binary_search_by_key(&name, |field| field.name) {
-            Ok(index) => self.field_stamps[index].stamp,
+            Ok(index) => self.field_stamps[index].stamp.with_dot(self.dot),
             Err(_) => self.get_stamp(entry_stamp),
         }
     }
@@ -161,9 +164,7 @@ impl<'a> SliceOperation<'a> {
 
     /// Appends the encoding. A slice is the concatenation of its operations.
     pub fn write(&self, output: &mut Vec<u8>) {
-        if let Some(facts) = &self.facts {
-            facts.write(output);
-        }
+        write_preamble(self.facts, self.dot, output);
         let kind = match self.effect {
             Effect::Create { .. } => 0,
             Effect::Update { .. } => 1,
@@ -192,7 +193,7 @@ impl<'a> SliceOperation<'a> {
         }
         if let Some(WriteTime { wall_s, stamp }) = self.time {
             write_varint(output, wall_s | if self.field_stamps.is_empty() { 0 } else { HAS_FIELD_STAMPS });
-            write_stamp(output, stamp, Stamp::from_seconds(wall_s));
+            write_time(output, stamp, Stamp::from_seconds(wall_s));
             if !self.field_stamps.is_empty() {
                 write_list(output, &self.field_stamps, Stamp::from_seconds(wall_s));
             }
@@ -232,10 +233,19 @@ impl<'a> SliceOperation<'a> {
     /// Overwrites every member. A loop saves the moves of this large value.
     #[inline]
     pub(crate) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
-        let OperationHeader { head, item, birth, incarnation, stated_count, time, has_field_stamps, facts } =
-            OperationHeader::read(reader)?;
+        let OperationHeader {
+            head,
+            item,
+            birth,
+            incarnation,
+            stated_count,
+            time,
+            has_field_stamps,
+            facts,
+            dot,
+        } = OperationHeader::read(reader)?;
         (self.item, self.birth, self.incarnation) = (item, birth, incarnation);
-        (self.stated_count, self.time, self.facts) = (stated_count, time, facts);
+        (self.stated_count, self.time, self.facts, self.dot) = (stated_count, time, facts, dot);
         self.field_stamps.clear();
         if let Some(time) = time.filter(|_| has_field_stamps) {
             for _ in 0..reader.read_varint()? {
@@ -325,14 +335,15 @@ struct OperationHeader<'a> {
     /// Whether that list follows the header.
     has_field_stamps: bool,
     facts: Option<OperationFacts>,
+    dot: Option<Dot>,
 }
 
 impl<'a> OperationHeader<'a> {
     #[inline(always)]
     fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (mut head, mut facts) = (reader.read_byte()?, None);
+        let (mut head, mut facts, mut dot) = (reader.read_byte()?, None, None);
         if head & KIND_MASK == FACTS_KIND {
-            facts = Some(OperationFacts::read(head, reader)?);
+            (facts, dot) = read_preamble(head, reader)?;
             head = reader.read_byte()?;
         }
         let item = reader.read_prefixed()?;
@@ -345,9 +356,9 @@ impl<'a> OperationHeader<'a> {
             let flagged_s = reader.read_varint()?;
             let wall_s = flagged_s & !HAS_FIELD_STAMPS;
             has_field_stamps = flagged_s != wall_s;
-            time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
+            time = Some(WriteTime { wall_s, stamp: read_time(reader, Stamp::from_seconds(wall_s))? });
         }
-        Ok(Self { head, item, birth, incarnation, stated_count, time, has_field_stamps, facts })
+        Ok(Self { head, item, birth, incarnation, stated_count, time, has_field_stamps, facts, dot })
     }
 }
 
@@ -360,11 +371,11 @@ impl<'a> Element<'a> for FieldStamp<'a> {
 
     fn write(&self, base: Stamp, output: &mut Vec<u8>) {
         write_prefixed(output, self.name);
-        write_stamp(output, self.stamp, base);
+        write_time(output, self.stamp, base);
     }
 
     fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        Ok(Self { name: reader.read_prefixed()?, stamp: read_stamp(reader, base)? })
+        Ok(Self { name: reader.read_prefixed()?, stamp: read_time(reader, base)? })
     }
 
     fn is_valid(&self) -> bool {

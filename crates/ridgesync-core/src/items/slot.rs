@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, read_time, write_list,
+    write_stamp, write_time,
 };
 use super::lost_moves::LostMoves;
 use super::value::to_str;
@@ -408,9 +409,9 @@ impl<'a> Element<'a> for Counter<'a> {
         let flag = if self.increase_count == 0 { 0 } else { HAS_INCREASE_COUNT };
         write_varint(output, self.name.len() as u64 | flag);
         output.extend_from_slice(self.name);
-        write_stamp(output, self.initial_stamp, base);
+        write_time(output, self.initial_stamp, base);
         write_signed(output, self.initial);
-        write_stamp(output, self.changed, base);
+        write_time(output, self.changed, base);
         let low = self.sum as i64;
         write_signed(output, low);
         write_signed(output, (self.sum.wrapping_sub(low.into()) >> 64) as i64);
@@ -424,9 +425,9 @@ impl<'a> Element<'a> for Counter<'a> {
         let head = reader.read_varint()?;
         Ok(Self {
             name: reader.read_bytes((head & !HAS_INCREASE_COUNT) as usize)?,
-            initial_stamp: read_stamp(reader, base)?,
+            initial_stamp: read_time(reader, base)?,
             initial: reader.read_signed()?,
-            changed: read_stamp(reader, base)?,
+            changed: read_time(reader, base)?,
             sum: i128::from(reader.read_signed()?).wrapping_add(i128::from(reader.read_signed()?) << 64),
             increase_count: if head & HAS_INCREASE_COUNT == 0 { 0 } else { reader.read_varint()? },
         })

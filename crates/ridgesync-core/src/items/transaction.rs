@@ -299,6 +299,7 @@ impl<'a> Transaction<'a> {
                     stated_count,
                     time,
                     field_stamps: stamps.fields.clone(),
+                    dot: None,
                     facts,
                     effect,
                 },

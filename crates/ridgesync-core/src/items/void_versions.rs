@@ -1,4 +1,4 @@
-//! What becomes of the operations that have followed a void entry. `duplicates` explains those.
+//! What becomes of the operations that have followed a void or written-off entry. `duplicates` explains void ones.
 //!
 //! A move or a repair loses the versions that it has copied. An edit or a move keeps its item, even if only that entry
 //! had overruled its delete.
@@ -41,18 +41,52 @@ impl SliceOperation<'_> {
         }
     }
 
-    /// Removes the versions with `void_stamps` from this operation, which is on `board` in an entry with `entry_stamp`. The values
-    /// that those had overwritten are then stranded, so an ordinary repair carries them.
-    pub(crate) fn remove_void_versions(&mut self, board: BoardId, entry_stamp: Stamp, void_stamps: &[Stamp]) {
-        // A version with a stamp of the operation itself is no copy.
-        let own_stamps = Vec::from_iter(self.list_stamps(entry_stamp));
-        let is_void = |stamp: Stamp| !own_stamps.contains(&stamp) && void_stamps.contains(&stamp);
-        // The author's count can include void slices.
-        self.stated_count = None;
+    /// Removes the copied versions that satisfy `is_void` from this operation, which is on `board` in an entry with `entry_stamp`.
+    /// `void_stamps` are those of the void writes to its item.
+    pub(crate) fn remove_void_versions(
+        &mut self,
+        (board, entry_stamp): (BoardId, Stamp),
+        void_stamps: &[Stamp],
+        is_void: impl Fn(Stamp) -> bool,
+    ) {
+        let (own_dot, own_stamps) = (self.dot, Vec::from_iter(self.list_stamps(entry_stamp)));
+        let is_own =
+            |stamp: Stamp| stamp.dot().map_or(own_stamps.contains(&stamp), |dot| Some(dot) == own_dot);
+        let is_void = |stamp: Stamp| !is_own(stamp) && is_void(stamp);
         // The copy that counts has probably brought the task here instead, so this departure ends every lower arrival.
         if let Some(facts) = self.facts.as_mut().filter(|facts| is_void(facts.ended_move)) {
             facts.ended_move = Stamp::MAX;
         }
+        self.remove_versions(board, void_stamps, is_void);
+    }
+
+    /// The written-off transactions among those whose values or keys this operation copies, as `find_lost` maps them.
+    pub(crate) fn list_lost_sources(
+        &self,
+        find_lost: impl Fn(Dot) -> Option<Dot>,
+    ) -> impl Iterator<Item = Dot> {
+        let keys = if let Effect::Repair { locations, .. } = &self.effect { &locations[..] } else { &[] };
+        let content = self.effect.content().into_iter().flat_map(|content| {
+            let absent = content.absent.iter().flat_map(|field| [field.stamp, field.address.stamp]);
+            content.fields.iter().map(|field| field.stamp).chain(absent).chain([content.created])
+        });
+        let dots = keys.iter().map(|key| key.stamp).chain(content).filter_map(Stamp::dot);
+        dots.filter(|dot| Some(*dot) != self.dot).filter_map(find_lost)
+    }
+
+    /// Removes the versions that this operation on `board` has copied from the transactions that satisfy `is_lost`. It still
+    /// names the move that it ends, which a reissue can bring back.
+    pub(crate) fn remove_lost_versions(&mut self, board: BoardId, is_lost: impl Fn(Dot) -> bool) {
+        let own_dot = self.dot;
+        self.remove_versions(board, &[], |stamp| {
+            stamp.dot().is_some_and(|dot| Some(dot) != own_dot && is_lost(dot))
+        });
+    }
+
+    /// The values that the removed versions had overwritten are then stranded, so an ordinary repair carries them.
+    fn remove_versions(&mut self, board: BoardId, void_stamps: &[Stamp], is_void: impl Fn(Stamp) -> bool) {
+        // The author's count can include void slices.
+        self.stated_count = None;
         if let Effect::Repair { locations, .. } = &mut self.effect
             && locations.iter().any(|key| is_void(key.stamp))
         {
@@ -101,10 +135,10 @@ impl Content<'_> {
 }
 
 impl SlotData<'_> {
-    /// Whether any field or location key has at least `min_stamp`.
-    pub(crate) fn has_version_from(&self, min_stamp: Stamp) -> bool {
+    /// The stamps of the fields and the location keys.
+    pub(crate) fn list_versions(&self) -> impl Iterator<Item = Stamp> {
         let fields = self.content.registers(BoardId::default()).map(|register| register.stamp);
-        fields.chain(self.locations.iter().map(|key| key.stamp)).any(|stamp| stamp >= min_stamp)
+        fields.chain(self.locations.iter().map(|key| key.stamp))
     }
 }
 
@@ -175,10 +209,13 @@ mod tests {
                 stated_count: None,
                 time: None,
                 field_stamps: Vec::new(),
+                dot: None,
                 facts: None,
                 effect: Effect::Repair { content, locations: Default::default() },
             };
-            operation.remove_void_versions(BoardId(1), Stamp::from_bits(30), &[void_stamp]);
+            operation.remove_void_versions((BoardId(1), Stamp::from_bits(30)), &[void_stamp], |stamp| {
+                stamp == void_stamp
+            });
             assert_eq!(operation.effect.content().unwrap().absent.len(), expected_count, "{void_stamp:?}");
         }
     }

@@ -13,7 +13,7 @@ use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{BoardUpdate, CommitTime, Operation, build_slices_with_bounds};
+use crate::items::{BoardUpdate, CommitTime, Operation, assign_dot, build_slices_with_bounds};
 use crate::state::{DirectoryEvent, KeepRule, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
@@ -218,9 +218,10 @@ impl<S: Store> Replica<S> {
         );
         clock.observe(clock.latest.raise_to_released_position(released, now.wall_s));
         let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build(&self.staging.state, stamp, &self.tasks.future_stamps)?;
+        let mut slices = build(&self.staging.state, stamp, &self.tasks.future_stamps)?;
         Ok(self.run_staged(|staging, tasks| {
             staging.state.observe_stamp(stamp);
+            assign_dot(&mut slices, stamp, staging.author.allocate_dot(&staging.state));
             let dot = append_entry(staging, stamp, request_id.map(RequestHash::new), &slices)?;
             tasks.future_stamps.record_commit(now.wall_s, &staging.state);
             record_request(staging, request_id, RequestOutcome::Committed { id: dot })?;

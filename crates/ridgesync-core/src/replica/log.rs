@@ -129,7 +129,12 @@ pub fn append_tagged_entry(
     let waiting = staging.state.find_waiting_own_dots();
     let heads = staging.state.visibility().dependencies().union(&waiting);
     let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
-    let exemptions = staging.state.get_exclusion().list_exemptions(slices).map(Exemption::to_header_dot);
+    let exemptions = staging
+        .state
+        .get_exclusion()
+        .list_exemptions(stamp, slices)
+        .into_iter()
+        .map(Exemption::to_header_dot);
     let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
     let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
     let entries = [Entry::new(dot, stamp, Some(&header), slices)];

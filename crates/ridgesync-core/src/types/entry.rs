@@ -59,14 +59,28 @@ impl RequestHash {
     }
 }
 
-/// Says that the author of an entry had excluded a void entry from its boards, and so has copied no version from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Says that boards apply an entry as it is, although it would otherwise count as a copy of a void or written-off one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Exemption(u64);
 
 impl Exemption {
+    /// The author had excluded the entry `void_dot`.
     pub fn new(void_dot: Dot) -> Self {
-        let hash = crate::types::serialization::compute_hash(&(void_dot.writer.0, void_dot.sequence));
-        Self(hash | 1 << (u64::BITS - 1))
+        Self::from_subject(&(void_dot.writer.0, void_dot.sequence))
+    }
+
+    /// Of the entries that write one item, the author had excluded exactly `void_dots`, which are ascending.
+    pub fn for_item(void_dots: &[Dot]) -> Self {
+        Self::from_subject(&("item", void_dots))
+    }
+
+    /// The author had the versions of a written-off entry from its `reissue`.
+    pub fn for_reissue(reissue: Dot) -> Self {
+        Self::from_subject(&("reissue", reissue))
+    }
+
+    fn from_subject(subject: &impl serde::Serialize) -> Self {
+        Self(crate::types::serialization::compute_hash(subject) | 1 << (u64::BITS - 1))
     }
 
     pub fn to_header_dot(self) -> Dot {

@@ -1,10 +1,13 @@
 //! Stamps: the times of entries, and the versions of what they write (journal/clocks.md).
 
+use std::cmp::Ordering;
 use std::fmt;
+use std::hash::{Hash, Hasher};
 
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Dot;
 use crate::types::serialization::compute_hash;
 
 /// A later wall clock counts as this, which leaves room for the stamps that follow.
@@ -19,13 +22,50 @@ const LOGARITHM_BITS: u32 = 6;
 /// An entry's stamp has one element, and exceeds the stamp of every entry that it causally follows. Concurrent entries
 /// can have equal stamps. A write has further elements only if it must exceed a stamp that is ahead of its author's
 /// clock: see [`Stamp::follow_at`].
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+///
+/// The stamp of a task's version also has the [dot](Stamp::dot) of its transaction. Comparisons, hashes and serde ignore that,
+/// and a stamp that derives from another has none. Only slices and slots store it.
+#[derive(Clone, Copy, Default)]
 pub struct Stamp {
     /// The first element: its second in the high 40 bits, and its counter in the low 24.
     head: u64,
     /// The further elements in an order-preserving prefix code, from the highest bit on. The unused bits are 0.
     tail: (u64, u64),
+    /// The sequence number 0 stands for none.
+    dot: Dot,
 }
+
+impl PartialEq for Stamp {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        (self.head, self.tail) == (other.head, other.tail)
+    }
+}
+
+impl Eq for Stamp {}
+
+impl Ord for Stamp {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.head, self.tail).cmp(&(other.head, other.tail))
+    }
+}
+
+impl PartialOrd for Stamp {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Hash for Stamp {
+    #[inline]
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.head, self.tail).hash(state);
+    }
+}
+
+const NO_DOT: Dot = Dot { writer: crate::WriterId(0), sequence: 0 };
 
 /// An element of a [`Stamp`] after the first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +100,31 @@ impl Stamp {
     /// The stamp whose only element has its second in the high 40 of `bits`, and its counter in the low 24.
     #[inline]
     pub const fn from_bits(bits: u64) -> Self {
-        Self { head: bits, tail: (0, 0) }
+        Self { head: bits, tail: (0, 0), dot: NO_DOT }
+    }
+
+    /// The transaction that wrote the version with this stamp. Releases before 0.7 did not record it.
+    #[inline]
+    pub fn dot(self) -> Option<Dot> {
+        (self.dot.sequence != 0).then_some(self.dot)
+    }
+
+    /// The same time with `dot`. [`Stamp::ZERO`] takes none.
+    #[inline]
+    pub fn with_dot(self, dot: Option<Dot>) -> Self {
+        Self { dot: dot.filter(|dot| dot.sequence != 0 && self.head != 0).unwrap_or(NO_DOT), ..self }
+    }
+
+    /// The time and the dot, for a comparison that tells transactions with equal times apart.
+    #[inline]
+    pub(crate) fn to_version(self) -> (Self, Option<Dot>) {
+        (self, self.dot())
+    }
+
+    /// The later stamp, or of equal ones that with the greater dot.
+    #[inline]
+    pub(crate) fn max_version(self, other: Self) -> Self {
+        if other.to_version() > self.to_version() { other } else { self }
     }
 
     /// The first element, as [`Stamp::from_bits`] takes it.
@@ -178,7 +242,7 @@ impl Stamp {
         let (code, width) = element.encode();
         let used_width: u32 = self.list_tail().map(|element| element.encode().1).sum();
         let bits = self.get_tail_bits() | code << u128::BITS.checked_sub(used_width + width)?;
-        Some(Self { tail: ((bits >> 64) as u64, bits as u64), ..self })
+        Some(Self { tail: ((bits >> 64) as u64, bits as u64), ..self.to_first_element() })
     }
 
     fn get_tail_bits(self) -> u128 {
@@ -231,7 +295,8 @@ impl fmt::Debug for Stamp {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}.{}", self.seconds(), self.counter())?;
         self.list_tail()
-            .try_for_each(|element| write!(formatter, "/-{}.{}", element.distance_s, element.counter))
+            .try_for_each(|element| write!(formatter, "/-{}.{}", element.distance_s, element.counter))?;
+        self.dot().map_or(Ok(()), |dot| write!(formatter, "@{dot}"))
     }
 }
 

@@ -54,6 +54,7 @@ pub fn build_released_repair(boards: &BoardMap) -> Slices {
         stated_count: None,
         time: None,
         field_stamps: Vec::new(),
+        dot: None,
         facts: None,
         effect,
     }

@@ -104,6 +104,63 @@ fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
 }
 
 #[test]
+fn a_move_keeps_a_value_that_has_the_stamp_of_a_void_copy() {
+    let (mut fleet, backup) = create_fleet();
+    let holder = fleet.add_device("X");
+    let request = build_set(&fleet, "t", "done");
+    commit_request(&mut fleet, TABLET, &request, "request");
+    fleet.meet_all();
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "request");
+    let board = fleet.boards[&'X'];
+    fleet.commit(MATE, json!([{"op": "set", "board": board, "item": "t", "fields": {"note": "Saw"}}]));
+    fleet.now.wall_s += 60;
+    fleet.commit(MATE, build_move(&fleet, 'X', 'Z'));
+    fleet.run_meeting(holder, MATE, true);
+    fleet.commit(MATE, build_move(&fleet, 'Z', 'X'));
+    for device in [TABLET, MATE, holder].repeat(2) {
+        fleet.run_meeting(device, ARCHIVE, true);
+    }
+    for device in [TABLET, MATE, ARCHIVE, holder] {
+        let task = fleet.replicas[device].view().get_board(board).unwrap().get_item(board, "t");
+        let fields = task.map(|task| json!(task.fields));
+        assert_eq!(fields, Some(json!({"status": "done", "note": "Saw"})), "device {device}");
+    }
+}
+
+#[test]
+fn a_move_does_not_grow_with_the_void_copies_of_its_task_and_needs_no_repair() {
+    let measure_move = |retry_count: usize| {
+        let (mut fleet, backup) = create_fleet();
+        for _ in 0..2 {
+            restore_tablet(&mut fleet, &backup);
+            for index in 0..retry_count {
+                let request = match index % 3 {
+                    0 => build_set(&fleet, "t", &index.to_string()),
+                    1 => build_move(&fleet, 'X', 'Y'),
+                    _ => build_move(&fleet, 'Y', 'X'),
+                };
+                commit_request(&mut fleet, TABLET, &request, &index.to_string());
+            }
+            fleet.meet_all();
+        }
+        let count_entries = |fleet: &Fleet| fleet.replicas[ARCHIVE].view().visible_cut().count_dots();
+        let entry_count = count_entries(&fleet);
+        let dot = fleet.commit(MATE, build_move(&fleet, 'X', 'Z'));
+        fleet.meet_all();
+        assert_eq!(count_entries(&fleet), entry_count + 1);
+        let mut length = 0;
+        fleet.replicas[MATE]
+            .store()
+            .scan_entries(&[dot.into()], &mut |entry| length = entry.body.len())
+            .unwrap();
+        length
+    };
+    let [few, many] = [3, 90].map(measure_move);
+    assert!(many < few + 20, "the move takes {few} B after 3 retries, and {many} B after 90");
+}
+
+#[test]
 fn a_retried_addition_that_began_its_counter_counts_once() {
     let (mut fleet, backup) = create_fleet();
     let board = fleet.boards[&'X'];

@@ -1,5 +1,7 @@
 //! History stays while there is room, and the neighborhood's goes last.
 
+use std::collections::BTreeSet;
+
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{DiskSpace, Dot};
 use serde_json::json;
@@ -61,12 +63,24 @@ fn a_relay_and_an_archive_serve_sixty_days_of_history() {
 fn a_full_relay_keeps_the_history_of_its_neighborhood_and_downloads_nothing_twice() {
     let (mut fleet, relay) = create_fleet();
     fleet.set_relay_budget(relay, 16_000);
-    let draws = play_days(&mut fleet, relay, 40);
-    let relay_bytes = fleet.get_status(relay).relay_bytes;
-    assert!(relay_bytes <= 16_000, "relay_bytes is {relay_bytes}");
-    fleet.set_relay_budget(relay, 16_000);
-    fleet.run_meeting(relay, ARCHIVE, true);
-    assert_eq!(fleet.get_status(relay).relay_bytes, relay_bytes);
+    let (mut draws, mut stored, mut evicted) = (Vec::new(), BTreeSet::new(), BTreeSet::new());
+    for day in 0..45 {
+        draws.extend(play_days(&mut fleet, relay, 1));
+        for is_restarted in [false, true] {
+            if is_restarted {
+                fleet.set_relay_budget(relay, 16_000);
+                fleet.run_meeting(relay, ARCHIVE, true);
+            }
+            let (cut, mut dots) = (fleet.replicas[ARCHIVE].view().visible_cut().clone(), BTreeSet::new());
+            fleet.replicas[relay].store().scan_dots(&cut, &mut |entry| _ = dots.insert(entry.dot)).unwrap();
+            assert!(dots.is_disjoint(&evicted), "an evicted entry has returned on day {day}");
+            evicted.extend(stored.difference(&dots).copied());
+            stored = dots;
+            let relay_bytes = fleet.get_status(relay).relay_bytes;
+            assert!(relay_bytes <= 16_000, "relay_bytes is {relay_bytes} on day {day}");
+        }
+    }
+    assert!(!evicted.is_empty());
     assert_serves_history(&mut fleet, relay, &draws);
 }
 

@@ -1,11 +1,12 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
 use ridgesync_core::items::{
-    BoardUpdate, Conflict, Content, Effect, SliceOperation, StampedField, Value, ValueRef,
+    BoardUpdate, Conflict, Content, Effect, SliceOperation, StampedField, Value, ValueRef, build_slices,
 };
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{
-    Delivery, DeviceId, Dot, Entry, MissingTransactions, Notice, SignedNotice, TransactionState, WriterId,
+    Delivery, DeviceId, Dot, Entry, MissingTransactions, Notice, SignedNotice, Stamp, TransactionState,
+    WriterId,
 };
 
 use serde_json::json;
@@ -27,6 +28,28 @@ fn lose_transaction(other_replica_sets: &[&str]) -> (Fleet, Dot) {
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
     fleet.add(TABLET, "X");
     (fleet, lost)
+}
+
+/// Commits `operations` on `device`. If `is_released`, that applies the entry of a further device instead, whose versions have no
+/// dots, like those of release 0.6.
+fn commit_in_format(
+    fleet: &mut Fleet,
+    device: usize,
+    operations: serde_json::Value,
+    is_released: bool,
+) -> Dot {
+    if !is_released {
+        return fleet.commit(device, operations);
+    }
+    let (view, stamp) = (fleet.replicas[device].view(), Stamp::new(fleet.now.wall_s, 100));
+    let slices =
+        build_slices(view.boards(), &serde_json::from_value::<Vec<_>>(operations).unwrap(), stamp).unwrap();
+    let dot = Dot::new(WriterId::create_successor(DeviceId(9), None, 1), 1);
+    let dependencies = Vec::from_iter(view.visible_cut().last_dots());
+    let entry =
+        Entry::new(dot, stamp, Some(&dependencies), slices.iter().map(|(board, slice)| (*board, &slice[..])));
+    apply_deliveries(&mut fleet.replicas[device], vec![Delivery::Entries(vec![entry])], fleet.now).unwrap();
+    dot
 }
 
 fn write_off(fleet: &mut Fleet, device: usize, dot: Dot) {
@@ -250,7 +273,7 @@ fn list_copies(fleet: &Fleet, device: usize) -> serde_json::Value {
 }
 
 /// Destroys the last copy of an edit of the `note` of `task` on X, whose author is the fourth device. The archive then cannot
-/// exclude lost versions, and writes substitutes for them.
+/// exclude lost versions without dots, and writes substitutes for them.
 fn create_log_gap(fleet: &mut Fleet) {
     let (retired, board) = (3, fleet.boards[&'X']);
     let edit =
@@ -264,16 +287,18 @@ fn create_log_gap(fleet: &mut Fleet) {
 
 #[test]
 fn a_repair_does_not_keep_a_written_off_move_and_its_reissue_brings_its_values_back() {
-    [TABLET, AUTHOR].into_iter().for_each(|first_uploader| check_reissue_of_move(first_uploader, false));
+    for (has_log_gap, is_released) in [(false, false), (false, true), (true, false)] {
+        [TABLET, AUTHOR].into_iter().for_each(|first| check_reissue_of_move(first, has_log_gap, is_released));
+    }
 }
 
 #[test]
 fn a_reissue_replaces_the_substitutes_that_a_move_has_carried() {
-    [TABLET, AUTHOR].into_iter().for_each(|first_uploader| check_reissue_of_move(first_uploader, true));
+    [TABLET, AUTHOR].into_iter().for_each(|first_uploader| check_reissue_of_move(first_uploader, true, true));
 }
 
 /// The tablet moves the task with its substitutes. `first_uploader` then meets the archive before the other device does.
-fn check_reissue_of_move(first_uploader: usize, has_log_gap: bool) {
+fn check_reissue_of_move(first_uploader: usize, has_log_gap: bool, is_released: bool) {
     let mut fleet = Fleet::new(&["XYZ", "XYZ", "*", "X"]);
     let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
     let fields = json!({"title": "Cut line", "status": "open"});
@@ -284,12 +309,14 @@ fn check_reissue_of_move(first_uploader: usize, has_log_gap: bool) {
     }
     let backup = fleet.replicas[ARCHIVE].store().clone();
     fleet.now.wall_s += 60;
-    let lost = fleet.commit(
+    let lost = commit_in_format(
+        &mut fleet,
         AUTHOR,
         json!([
             {"op": "set", "board": x, "item": "task", "fields": {"status": "done", "crew": 7}},
             {"op": "move", "board": x, "item": "task", "to": y},
         ]),
+        is_released,
     );
     fleet.commit(TABLET, json!([{"op": "set", "board": x, "item": "task", "fields": {"note": "Dogs"}}]));
     fleet.copy_entry(lost, AUTHOR, TABLET);
@@ -298,7 +325,7 @@ fn check_reissue_of_move(first_uploader: usize, has_log_gap: bool) {
     fleet.run_meeting(TABLET, ARCHIVE, false);
     write_off(&mut fleet, ARCHIVE, lost);
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
-    let (name, board) = if has_log_gap { ("Y", y) } else { ("X", x) };
+    let (name, board) = if has_log_gap && is_released { ("Y", y) } else { ("X", x) };
     assert_eq!(
         list_copies(&fleet, TABLET),
         json!({name: {"title": "Cut line", "status": "open", "note": "Dogs"}})
@@ -397,10 +424,10 @@ fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_of_a_reissue() {
 
 #[test]
 fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_value() {
-    [true, false].into_iter().for_each(check_late_edit);
+    [(false, false), (false, true), (true, false), (true, true)].into_iter().for_each(check_late_edit);
 }
 
-fn check_late_edit(has_log_gap: bool) {
+fn check_late_edit((has_log_gap, is_released): (bool, bool)) {
     let (mut fleet, late) = (Fleet::new(&["XY", "X", "*", "X", "XY"]), 4);
     let [source, destination] = ['X', 'Y'].map(|name| fleet.boards[&name]);
     let build_set = |fields| json!({"op": "set", "board": source, "item": "task", "fields": fields});
@@ -418,7 +445,12 @@ fn check_late_edit(has_log_gap: bool) {
     fleet.commit(late, json!([build_set(json!({"priority": "high"}))]));
     fleet.now.wall_s += 60;
     let move_task = json!({"op": "move", "board": source, "item": "task", "to": destination});
-    let lost = fleet.commit(AUTHOR, json!([build_set(json!({"priority": "urgent"})), move_task]));
+    let lost = commit_in_format(
+        &mut fleet,
+        AUTHOR,
+        json!([build_set(json!({"priority": "urgent"})), move_task]),
+        is_released,
+    );
     // The archive's repair names the stamp of the new `priority` on X, without its value.
     [AUTHOR, TABLET, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
@@ -427,7 +459,7 @@ fn check_late_edit(has_log_gap: bool) {
     for (device, priority) in [(TABLET, "low"), (late, "high")] {
         fleet.run_meeting(device, ARCHIVE, false);
         let view = fleet.replicas[ARCHIVE].view();
-        let board = if has_log_gap { destination } else { source };
+        let board = if has_log_gap && is_released { destination } else { source };
         let task = view.get_board(board).unwrap().get_item(board, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
     }
@@ -563,7 +595,7 @@ fn a_reissue_gives_the_values_that_its_original_would_have_given() {
 }
 
 /// The author sets `crew` of a task on X and adds 1 to X and Y. The tablet shows that, and the archive loses it.
-fn lose_value(other_replica_sets: &[&str]) -> (Fleet, Dot) {
+fn lose_value(other_replica_sets: &[&str], is_released: bool) -> (Fleet, Dot) {
     let mut fleet = Fleet::new(&[&["XY", "XZ", "*"], other_replica_sets].concat());
     let [x, y] = ['X', 'Y'].map(|name| fleet.boards[&name]);
     fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"crew": 7}}]));
@@ -572,7 +604,7 @@ fn lose_value(other_replica_sets: &[&str]) -> (Fleet, Dot) {
     let build_add =
         |board| json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1});
     let set = json!({"op": "set", "board": x, "item": "task", "fields": {"crew": 8, "note": "lost"}});
-    let lost = fleet.commit(AUTHOR, json!([set, build_add(x), build_add(y)]));
+    let lost = commit_in_format(&mut fleet, AUTHOR, json!([set, build_add(x), build_add(y)]), is_released);
     [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
     (fleet, lost)
@@ -585,8 +617,8 @@ fn move_task(fleet: &mut Fleet, device: usize, from: char, to: char) {
 
 #[test]
 fn a_move_carries_a_written_off_value_only_once_that_is_reissued() {
-    for is_move_late in [false, true] {
-        let (mut fleet, lost) = lose_value(&[]);
+    for (is_move_late, is_released) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut fleet, lost) = lose_value(&[], is_released);
         if !is_move_late {
             move_task(&mut fleet, TABLET, 'X', 'Z');
         }
@@ -610,7 +642,7 @@ fn a_move_carries_a_written_off_value_only_once_that_is_reissued() {
 
 #[test]
 fn a_snapshot_with_a_lost_version_is_not_shown_after_its_notice() {
-    let ((mut fleet, lost), reader, joiner) = (lose_value(&["XZ", ""]), 3, 4);
+    let ((mut fleet, lost), reader, joiner) = (lose_value(&["XZ", ""], true), 3, 4);
     fleet.run_meeting(TABLET, ARCHIVE, false);
     write_off(&mut fleet, ARCHIVE, lost);
     fleet.run_meeting(reader, ARCHIVE, false);
@@ -629,7 +661,11 @@ fn a_snapshot_with_a_lost_version_is_not_shown_after_its_notice() {
 
 #[test]
 fn a_tablet_that_rebases_at_a_mate_removes_a_written_off_value_from_its_own_move() {
-    let ((mut fleet, lost), mate) = (lose_value(&["XZ"]), 3);
+    [false, true].into_iter().for_each(check_rebase_at_mate);
+}
+
+fn check_rebase_at_mate(is_released: bool) {
+    let ((mut fleet, lost), mate) = (lose_value(&["XZ"], is_released), 3);
     let x = fleet.boards[&'X'];
     fleet.run_meeting(TABLET, ARCHIVE, false);
     write_off(&mut fleet, ARCHIVE, lost);
@@ -698,12 +734,37 @@ fn move_after_write_off(items: [&str; 2]) -> Fleet {
 }
 
 #[test]
-fn the_stores_of_a_mover_its_mate_and_the_archive_do_not_tell_a_written_off_value_from_a_saved_one() {
-    let fleets = [["task", "other"], ["other", "task"]].map(move_after_write_off);
-    for device in [TABLET, MATE, ARCHIVE] {
-        let [left, right] = fleets.each_ref().map(|fleet| format!("{:?}", fleet.replicas[device].store()));
-        assert!(left == right, "the stores of device {device} differ");
+fn a_mate_tells_a_written_off_value_from_a_saved_one_with_the_same_stamp() {
+    for (items, expected) in [(["task", "other"], json!({})), (["other", "task"], json!({"Z": {"crew": 8}}))]
+    {
+        let mut fleet = move_after_write_off(items);
+        fleet.run_meeting(TABLET, MATE, true);
+        fleet.restart(MATE);
+        let view = fleet.replicas[MATE].view();
+        let pending = view.boards()[&fleet.boards[&'Z']].pending_tasks().map(|(_, task)| task.missing_fields);
+        let expected_pending = Vec::from_iter((items[0] == "task").then(|| vec!["crew".to_owned()]));
+        assert_eq!((list_copies(&fleet, MATE), Vec::from_iter(pending)), (expected, expected_pending));
     }
+}
+
+#[test]
+fn an_archive_that_reissues_a_value_repairs_the_move_that_had_copied_it() {
+    let (mut fleet, other_archive, mate) = (Fleet::new(&["X", "XZ", "*", "*", "Z"]), 3, 4);
+    let x = fleet.boards[&'X'];
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"crew": 7}}]));
+    fleet.meet_all();
+    let lost =
+        fleet.commit(AUTHOR, json!([{"op": "set", "board": x, "item": "task", "fields": {"crew": 8}}]));
+    [AUTHOR, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, other_archive, false));
+    move_task(&mut fleet, TABLET, 'X', 'Z');
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.run_meeting(TABLET, other_archive, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
+    apply_deliveries(&mut fleet.replicas[other_archive], vec![Delivery::Notices(vec![notice])], fleet.now)
+        .unwrap();
+    (0..2).for_each(|_| _ = fleet.run_meeting(mate, other_archive, false));
+    assert_eq!(list_copies(&fleet, mate), json!({"Z": {"crew": 8}}));
 }
 
 #[test]

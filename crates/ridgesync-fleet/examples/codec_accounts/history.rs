@@ -4,7 +4,9 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use ridgesync_core::codec::{Lexicon, LexiconManifest, decode_bulk, encode_bulk, train_lexicon};
-use ridgesync_core::items::{BoardMap, BoardState, TaskIndex, apply_entry, build_repair, build_slices};
+use ridgesync_core::items::{
+    BoardMap, BoardState, TaskIndex, apply_entry, assign_dot, build_repair, build_slices,
+};
 use ridgesync_core::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 use ridgesync_fleet::benchmark::{select_slowest_tablets, select_tablets};
 use ridgesync_fleet::prepare::{ConnectedFleet, InitialBoards};
@@ -213,6 +215,8 @@ fn append_entry(
     slices: &[(BoardId, Vec<u8>)],
 ) {
     let dot = Dot::new(WriterId::new(device, 1), entries.len() as u32 + 1);
+    let mut slices = slices.to_vec();
+    assign_dot(&mut slices, stamp, dot);
     let entry = Entry::new(dot, stamp, Some(&[]), slices.iter().map(|(board, slice)| (*board, &slice[..])));
     apply_entry(boards, &entry);
     entries.push(entry);

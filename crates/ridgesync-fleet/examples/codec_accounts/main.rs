@@ -93,7 +93,7 @@ fn measure_tablet(
     // The repairs travel whole, so the difference leaves them out.
     let (boards, repairs) = ([&tablet_boards, &archive_boards], trim_entries(&repairs, &tablet_boards));
     let length = transfers::measure_catch_up(
-        (&context.lexicons, references),
+        (&context.lexicons, references, &history.cuts[1]),
         boards,
         [&missed, &repairs],
         measures_all,
@@ -102,7 +102,7 @@ fn measure_tablet(
     table
         .add_cell("upload, repairs, cut and difference", upload_length + repair_length + cut_length + length);
     if measures_all {
-        transfers::measure_join(&context.lexicons, &archive_boards, table)?;
+        transfers::measure_join(&context.lexicons, &history.cuts[1], &archive_boards, table)?;
         entries::measure_catch_up(context, boards, &[missed, repairs].concat(), table)?;
     }
     Ok(())

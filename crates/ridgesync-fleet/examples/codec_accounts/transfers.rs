@@ -14,6 +14,7 @@ use ridgesync_core::{BoardId, Entry};
 
 use crate::lossy::Loss;
 use crate::table::Table;
+use ridgesync_core::DotSet;
 
 const FRAME_LENGTH: usize = 4096;
 
@@ -28,7 +29,7 @@ struct Transfer<'a> {
 
 /// Measures the difference of `missed`, and returns its bytes. That and `repairs` lead from one of `boards` to the other.
 pub fn measure_catch_up(
-    (lexicons, references): (&[Lexicon], Vec<Entry>),
+    (lexicons, references, cut): (&[Lexicon], Vec<Entry>, &DotSet),
     boards: [&BoardMap; 2],
     [missed, repairs]: [&[Entry]; 2],
     measures_variants: bool,
@@ -42,6 +43,7 @@ pub fn measure_catch_up(
         boards: scope.clone(),
         dictionary_boards: scope,
         references,
+        cut: cut.clone(),
         lexicons: lexicons.to_vec(),
         ..Default::default()
     };
@@ -94,10 +96,11 @@ fn count_new_elements(boards: &BoardMap, difference: &Difference, table: &mut Ta
 }
 
 /// Measures `boards` as a difference from the empty cut.
-pub fn measure_join(lexicons: &[Lexicon], boards: &BoardMap, table: &mut Table) -> Result<()> {
+pub fn measure_join(lexicons: &[Lexicon], cut: &DotSet, boards: &BoardMap, table: &mut Table) -> Result<()> {
     let transfer = Transfer {
         context: TransferContext {
             boards: boards.keys().copied().collect(),
+            cut: cut.clone(),
             lexicons: lexicons.to_vec(),
             ..Default::default()
         },

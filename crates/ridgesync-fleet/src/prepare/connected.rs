@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ridgesync_core::items::{self, BoardMap, ItemKind, Slot, apply_entry, build_slices};
+use ridgesync_core::items::{self, BoardMap, ItemKind, Slot, apply_entry, assign_dot, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use super::dependencies::DependencyTracker;
@@ -230,6 +230,8 @@ impl ConnectedFleet {
         let mut dependencies: Vec<Dot> = parents.filter(|parent| parent.writer != dot.writer).collect();
         dependencies.extend(author.earlier_entry.take());
         dependencies.sort_unstable();
+        let mut slices = slices.to_vec();
+        assign_dot(&mut slices, stamp, dot);
         let entry = Entry::new(
             dot,
             stamp,

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use ridgesync_core::items::{BoardMap, apply_entry, build_slices, limits};
+use ridgesync_core::items::{BoardMap, apply_entry, assign_dot, build_slices, limits};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use crate::scenario::{Item, Scalar, Scenario};
@@ -57,6 +57,7 @@ impl InitialBoards {
                         .with_context(|| format!("cannot create board {:?}", scenario.boards[board].name))?,
                 });
             }
+            assign_dot(&mut slices, stamp, dot);
             Ok(Entry::new(dot, stamp, Some(&[]), slices.iter().map(|(board, slice)| (*board, &slice[..]))))
         };
         let entries =

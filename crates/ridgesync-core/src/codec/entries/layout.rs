@@ -122,7 +122,8 @@ impl<'a> SourceEntry<'a> {
             match &operation.effect {
                 Effect::MoveOut { to, .. } => group.extend(find_free(*to).filter(|&other| {
                     let other = &self.operations[other].operation;
-                    matches!(other.effect, Effect::MoveIn { .. }) && other.time == operation.time
+                    matches!(other.effect, Effect::MoveIn { .. })
+                        && (other.time, other.dot) == (operation.time, operation.dot)
                 })),
                 Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
                     let is_implied = |copy: usize, primary: usize| {

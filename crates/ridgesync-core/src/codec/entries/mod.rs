@@ -1,6 +1,7 @@
 //! One entry of a stream: its header, its shape, its boards, then its operations.
 
 mod absent_fields;
+mod dots;
 mod known_tasks;
 mod layout;
 mod operations;
@@ -42,6 +43,8 @@ pub struct EntryContext<'a, 'source> {
     pub source: &'a SourceEntry<'source>,
     /// The boards of the slices that the shape lists.
     pub boards: &'a [BoardIndex],
+    /// The entry's dot.
+    pub dot: Dot,
     /// Its stamp, or the one that the operation writes.
     pub stamp: Stamp,
     /// The author's group.
@@ -62,8 +65,6 @@ impl EntryContext<'_, '_> {
 pub struct EntryModel {
     /// The boards, slots and values.
     pub shared: SharedModels,
-    /// The authors and their rates.
-    pub writers: WriterModel,
     stamps: EntryStampModel,
     shapes: ShapeModel,
     targets: TargetModel,
@@ -80,9 +81,9 @@ pub struct EntryModel {
 impl EntryModel {
     /// Starts a stream.
     pub fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Box<Self> {
-        let (shared, writers) =
-            (SharedModels::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
-        Box::new(Self { shared, writers, ..Self::default() })
+        let mut shared = SharedModels::new(&context.boards, dictionary);
+        shared.writers = WriterModel::new(context.from.clone());
+        Box::new(Self { shared, ..Self::default() })
     }
 
     /// Gives the models `references` and `lexicon`, before the first entry.
@@ -108,7 +109,7 @@ impl EntryModel {
         output: &mut Vec<u8>,
     ) -> Result<(Dot, Stamp), DecodeError> {
         let start_position = coder.get_bit_position();
-        let (dot, writer, is_same_writer) = self.writers.code_dot(coder, entry.dot)?;
+        let (dot, writer, is_same_writer) = self.shared.writers.code_dot(coder, entry.dot)?;
         coder.set_column(Column::Stamps);
         let stamp = self.stamps.code(coder, entry.stamp, is_same_writer);
         coder.set_column(Column::Framing);
@@ -121,7 +122,12 @@ impl EntryModel {
         self.header_dots.clear();
         if is_whole {
             self.header_dots.extend(entry.dependencies());
-            self.writers.code_dependencies(coder, writer, &mut self.header_dots, MAX_MODELLED_LENGTH / 8)?;
+            self.shared.writers.code_dependencies(
+                coder,
+                writer,
+                &mut self.header_dots,
+                MAX_MODELLED_LENGTH / 8,
+            )?;
         }
         let hash = entry.request_hash();
         if self.has_request_hash.code(coder, hash.is_some()) {
@@ -133,7 +139,7 @@ impl EntryModel {
         self.operations.write_times.code_wall_time(coder, time.map(|time| time.wall_s), stamp);
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
         let group = self.shared.boards.find_group(Member::Writer(writer));
-        self.code_slices(coder, source, (group, stamp, is_whole))?;
+        self.code_slices(coder, source, (group, dot, stamp, is_whole))?;
         if !C::IS_ENCODER {
             self.operations.builder.write_body(is_whole, &self.header_dots, output);
         }
@@ -160,7 +166,7 @@ impl EntryModel {
             (self.targets, self.operations) = Default::default();
             self.targets.hashes = hashes;
         }
-        self.shared.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
+        self.shared.boards.get_memory_usage() + self.shared.writers.get_memory_usage() <= max_memory
     }
 
     #[inline]
@@ -168,7 +174,7 @@ impl EntryModel {
         &mut self,
         coder: &mut C,
         source: &SourceEntry<'_>,
-        (group, stamp, is_whole): (GroupIndex, Stamp, bool),
+        (group, dot, stamp, is_whole): (GroupIndex, Dot, Stamp, bool),
     ) -> Result<(), DecodeError> {
         let shared = &mut self.shared;
         coder.set_column(Column::Shapes);
@@ -185,7 +191,7 @@ impl EntryModel {
             boards.push(shared.boards.code(coder, id, group, role)?);
         }
 
-        let context = EntryContext { source, boards: &boards, stamp, group, is_whole };
+        let context = EntryContext { source, boards: &boards, dot, stamp, group, is_whole };
         for (index, (&slice, &board)) in shape.iter().zip(&boards).enumerate() {
             shared.open_board::<C>(board);
             let signatures = self.shapes.get_slice(slice);
@@ -204,7 +210,7 @@ impl EntryModel {
             }
         }
         if !is_whole {
-            shared.boards.record_stamp(group, stamp);
+            shared.boards.record_stamp(group, stamp.with_dot(Some(dot)));
         }
         Ok(())
     }

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::EntryContext;
 use super::absent_fields::{AbsentFieldModel, KnownAbsentField, KnownAbsentFields};
+use super::dots::{OperationDotModel, code_versions, collect_versions};
 use super::known_tasks::KnownTasks;
 use super::layout::{EntryBuilder, derive_repair_content};
 use super::payloads::{KnownContent, Payload, PayloadContext, PayloadModel, PayloadUsage};
@@ -23,12 +24,14 @@ use crate::codec::models::shapes::{OperationKind, Signature};
 use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::codec::shared::SharedModels;
+use crate::codec::shared::dictionary::hash_key;
 use crate::codec::shared::slots::{SlotClass, SlotIndex};
+use crate::codec::writers::VersionContext;
 use crate::items::{
-    Address, Amount, Content, Effect, Field, ItemKey, Location, OperationFacts, SliceOperation, ValueRef,
-    WriteTime,
+    Address, Amount, Birth, Content, Effect, Field, ItemKey, Location, OperationFacts, SliceOperation,
+    ValueRef, WriteTime,
 };
-use crate::{DecodeError, Stamp};
+use crate::{DecodeError, Dot, Stamp};
 
 /// A destination can be named by its position among this many slices.
 const MAX_LISTED_COUNT: usize = 8;
@@ -62,6 +65,8 @@ pub struct OperationModel {
     known_repairs: RepairModel,
     /// Of the operation being coded, and of those that it implies.
     time: Option<WriteTime>,
+    dot: Option<Dot>,
+    dots: OperationDotModel,
     payloads: PayloadModel,
     /// For moves out, moves in and repairs.
     absent_fields: [AbsentFieldModel; 3],
@@ -98,7 +103,12 @@ impl OperationModel {
         };
         let time = source.and_then(|source| source.time);
         self.time = self.write_times.code_time(coder, time, context.stamp, may_have_moved);
-        let context = &EntryContext { stamp: self.time.map_or(context.stamp, |time| time.stamp), ..*context };
+        let (key, board) = (shared.slots.get_key(target.slot), shared.slots.get(target.slot).board);
+        let is_task_write = key.birth.board().is_some() && signature.kind != OperationKind::Repair;
+        self.dot = self.dots.code(coder, source.and_then(|source| source.dot), context.dot, is_task_write);
+        let stamp = self.time.map_or(context.stamp, |time| time.stamp).with_dot(self.dot);
+        shared.dots.observe_stamp(stamp, hash_key(key), board);
+        let context = &EntryContext { stamp, ..*context };
         let operation = self.code_version(coder, source, (target, signature.kind), context, shared);
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
@@ -114,7 +124,9 @@ impl OperationModel {
                 shared.slots.set_class(slot, SlotClass::Hidden)?;
                 let is_supply = signature.kind == OperationKind::DeleteSupply;
                 let facts = self.code_facts(coder, operation, signature.kind, context, shared);
-                self.emit::<C>(slot, (version, facts), shared, || Effect::Delete { is_supply })
+                self.emit(coder, (&collect_versions(source), slot), (version, facts), shared, |_| {
+                    Effect::Delete { is_supply }
+                })
             }
         }
     }
@@ -258,8 +270,7 @@ impl OperationModel {
                 .set_class(slot, if amounts.is_empty() { SlotClass::Task } else { SlotClass::Supply })?;
         }
         let facts = self.code_facts(coder, operation, signature.kind, context, shared);
-        let values = &shared.values;
-        self.emit::<C>(slot, (version, facts), shared, || {
+        self.emit(coder, (&collect_versions(source), slot), (version, facts), shared, |values| {
             let fields = fields.iter().map(|&field| field.resolve(values));
             let fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
             let amounts = signature.counters.iter().zip(amounts);
@@ -334,9 +345,8 @@ impl OperationModel {
         };
         let content = KnownContent { absent, ..KnownContent::default() };
         let facts = self.code_facts(coder, operation, OperationKind::MoveOut, context, shared);
-        self.emit::<C>(slot, (version, facts), shared, || Effect::MoveOut {
-            to,
-            content: content.resolve(&shared.values),
+        self.emit(coder, (&collect_versions(source), slot), (version, facts), shared, |values| {
+            Effect::MoveOut { to, content: content.resolve(values) }
         })
     }
 
@@ -358,8 +368,8 @@ impl OperationModel {
         shared.slots.set_class(slot, SlotClass::Task)?;
         let facts = self.code_facts(coder, operation, OperationKind::MoveIn, context, shared);
         shared.slots.get_mut(slot).last_move = context.stamp;
-        self.emit::<C>(slot, (version, facts), shared, || Effect::MoveIn {
-            content: content.resolve(&shared.values),
+        self.emit(coder, (&collect_versions(operation.source), slot), (version, facts), shared, |values| {
+            Effect::MoveIn { content: content.resolve(values) }
         })?;
         Ok(content.fields)
     }
@@ -442,11 +452,11 @@ impl OperationModel {
 
         for (position, board) in std::iter::once(own_board).chain(other_boards).enumerate() {
             let id = shared.boards.get_id(board);
-            let mut slot = slot;
+            let (copy, mut slot) = (context.source.find_implied(index, id), slot);
             if position > 0 {
                 let model = &mut self.has_copy[usize::from(context.may_have_slice(board, shared))]
                     [usize::from(id > own_id)];
-                if !model.code(coder, context.source.find_implied(index, id).is_some()) {
+                if !model.code(coder, copy.is_some()) {
                     continue;
                 }
                 slot = self.find_slot_on_board::<C>(slot, board, shared);
@@ -458,13 +468,14 @@ impl OperationModel {
                     .slots
                     .set_class(slot, if winner == Some(id) { SlotClass::Task } else { SlotClass::Hidden })?;
             }
-            let build_effect = || {
-                let content = content.resolve(&shared.values);
+            let sources =
+                if position == 0 { collect_versions(operation.source) } else { collect_versions(copy) };
+            self.emit(coder, (&sources, slot), (version, facts), shared, |values| {
+                let content = content.resolve(values);
                 let content =
                     if position == 0 { content } else { derive_repair_content(&content, &locations) };
                 Effect::Repair { content, locations: locations.clone() }
-            };
-            self.emit::<C>(slot, (version, facts), shared, build_effect)?;
+            })?;
         }
         Ok(())
     }
@@ -483,28 +494,35 @@ impl OperationModel {
         shared.find_or_add_slot(board, ItemKey { id: &self.id, birth })
     }
 
+    /// Codes the dots of `sources`, the versions of the operation on `slot`. A decoder adds that operation to its entry.
     #[inline]
     fn emit<'a, C: Coder>(
         &mut self,
-        slot: SlotIndex,
+        coder: &mut C,
+        (sources, slot): (&[Stamp], SlotIndex),
         ((incarnation, stated_count), facts): (Version, Option<OperationFacts>),
-        shared: &'a SharedModels,
-        build_effect: impl FnOnce() -> Effect<'a>,
+        SharedModels { boards, slots, values, writers, dots, .. }: &'a mut SharedModels,
+        build_effect: impl FnOnce(&'a ValueModel) -> Effect<'a>,
     ) -> Result<(), DecodeError> {
-        if C::IS_ENCODER {
+        if C::IS_ENCODER && sources.is_empty() {
             return Ok(());
         }
-        let ItemKey { id, birth } = shared.slots.get_key(slot);
-        let operation = SliceOperation {
-            item: id,
-            birth,
+        let (key, board) = (slots.get_key(slot), slots.get(slot).board);
+        let mut operation = SliceOperation {
+            item: key.id,
+            birth: key.birth,
             incarnation,
             stated_count,
             time: self.time,
             field_stamps: Vec::new(),
+            dot: self.dot,
             facts,
-            effect: build_effect(),
+            effect: build_effect(values),
         };
-        self.builder.add_operation(shared.boards.get_id(shared.slots.get(slot).board), &operation)
+        let is_foreign = !matches!(operation.effect, Effect::MoveOut { .. });
+        let is_supply = matches!(key.birth, Birth::Supply { .. });
+        let context = VersionContext { item: hash_key(key), board, is_foreign, is_supply };
+        code_versions(coder, (&mut operation, sources), context, (dots, writers))?;
+        if C::IS_ENCODER { Ok(()) } else { self.builder.add_operation(boards.get_id(board), &operation) }
     }
 }

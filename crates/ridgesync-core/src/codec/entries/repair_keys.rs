@@ -102,9 +102,9 @@ impl RepairKeyModel {
                 rejected.push((board, stamp));
                 continue;
             }
-            let stamp = match stamp {
-                Stamp::ZERO => self.code_stamp(coder, source_stamp.unwrap_or_default(), class, context),
-                stamp => stamp,
+            let stamp = match stamp == Stamp::ZERO {
+                true => self.code_stamp(coder, source_stamp.unwrap_or_default(), class, context),
+                false => stamp,
             };
             keys.push(CodedKey { location: Location::new(id, stamp), board: Some(board), class });
         }

@@ -99,7 +99,7 @@ impl RepairModel {
             return Ok(None);
         }
         let history = match std::mem::replace(&mut task.last_repair, stamp) {
-            Stamp::ZERO => 0,
+            last_repair if last_repair == Stamp::ZERO => 0,
             last_repair => 1 + usize::from(last_repair == stamp),
         };
         let repair = RepairContext { own_board: shared.slots.get(slot).board, stamp, group, history };

@@ -13,6 +13,7 @@ use self::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
 use crate::codec::models::values::ValueModel;
+use crate::codec::writers::{DotModel, WriterModel};
 use crate::items::ItemKey;
 use crate::{BoardId, DecodeError};
 
@@ -25,6 +26,10 @@ pub struct SharedModels {
     pub slots: SlotTable,
     /// The names and values.
     pub values: ValueModel,
+    /// The authors and their rates.
+    pub writers: WriterModel,
+    /// The dots of the versions so far.
+    pub dots: DotModel,
     /// The receiver's boards.
     pub dictionary: Option<Dictionary>,
     /// Only an encoder fills it: by the hash of an item key, the last board that the item is known to have left.

@@ -11,7 +11,8 @@ use crate::codec::{
 };
 use crate::entry::RequestHash;
 use crate::items::{
-    BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices_at, coalesce_entries,
+    BoardMap, Difference, Operation, Value, apply_entry, assign_dot, build_repair, build_slices_at,
+    coalesce_entries,
 };
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
@@ -190,6 +191,13 @@ impl History {
         slices: &[(BoardId, Vec<u8>)],
     ) {
         let dot = Dot::new(writer, device.cut.get_prefix_length(writer) + 1);
+        // Some entries stand for those of an earlier release, and some for reissues.
+        let mut slices = slices.to_vec();
+        match self.rng.random_range(0..20) {
+            0 => {}
+            1 => assign_dot(&mut slices, stamp, Dot::new(WriterId(self.rng.random()), dot.sequence)),
+            _ => assign_dot(&mut slices, stamp, dot),
+        }
         let request =
             dot.sequence.is_multiple_of(7).then(|| RequestHash::new(&dot.to_string()).to_header_dot());
         let dependencies: Vec<Dot> = request

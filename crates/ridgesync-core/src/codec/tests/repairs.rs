@@ -175,6 +175,6 @@ fn the_wire_format_of_repairs_is_unchanged() {
     let (upload, repairs) = create_repeated_conflicts();
     assert_eq!(
         xxh3_64(&create_stream(repairs, &upload).encode_frames(false, 0).concat()),
-        16_154_299_976_330_019_683
+        14_124_598_096_395_932_134
     );
 }

@@ -165,10 +165,7 @@ fn the_wire_format_is_unchanged() {
     let context = TransferContext { boards, dictionary_boards, ..Default::default() };
     let transfer = Transfer { context, receiver_boards, sender_boards, later_entries: sent, difference };
     transfer.assert_round_trip(2048);
-    assert_eq!(
-        xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
-        11_756_526_708_505_350_871
-    );
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()), 370_048_787_913_186_269);
 }
 
 #[test]
@@ -426,6 +423,7 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
         stated_count: None,
         time: None,
         field_stamps: Vec::new(),
+        dot: None,
         facts: None,
         effect,
     }

@@ -11,8 +11,9 @@ use crate::codec::entropy::numbers::BitModel;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
 use crate::codec::models::values::ValueModel;
 use crate::codec::shared::slots::SlotClass;
+use crate::codec::writers::{DotModel, WriterModel};
 use crate::items::{ItemKey, Slot, Tallies};
-use crate::{BoardId, Stamp};
+use crate::{BoardId, DotSet, Stamp};
 
 /// The classes of the receiver's slots, and one for a slot that it lacks.
 pub const CLASS_COUNT: usize = SlotClass::ALL.len() + 1;
@@ -26,15 +27,18 @@ pub struct SharedState {
     pub stamps: StampModel,
     pub origins: OriginModel,
     pub items: ItemTable,
+    pub dots: DotModel,
+    pub writers: WriterModel,
     /// Their names and values are those of `values`.
     pub references: Arc<ReferencedTasks>,
 }
 
 impl SharedState {
-    /// Starts a transfer on `scope`.
-    pub fn new(scope: &[BoardId], base: BaseBoards) -> Self {
-        let (values, stamps, origins, items, references) = Default::default();
-        Self { base, boards: BoardModel::new(scope), values, stamps, origins, items, references }
+    /// Starts a transfer on `scope` that leads to `cut`.
+    pub fn new(scope: &[BoardId], base: BaseBoards, cut: DotSet) -> Self {
+        let (values, stamps, origins, items, dots, references) = Default::default();
+        let (boards, writers) = (BoardModel::new(scope), WriterModel::new(cut));
+        Self { base, boards, values, stamps, origins, items, dots, writers, references }
     }
 
     /// An estimate of the bytes allocated, other than for the dictionary.
@@ -43,6 +47,7 @@ impl SharedState {
             + self.values.get_memory_usage()
             + self.origins.get_memory_usage()
             + self.items.get_memory_usage()
+            + self.writers.get_memory_usage()
     }
 }
 

@@ -192,6 +192,11 @@ impl FieldModel {
         })
     }
 
+    /// The stamp of each field of the last slot, and that of its address.
+    pub fn list_stamps_mut(&mut self) -> impl Iterator<Item = [&mut Stamp; 2]> {
+        self.fields.iter_mut().map(|field| [&mut field.register.stamp, &mut field.address.stamp])
+    }
+
     /// The latest version of each field in the last slot and in `earlier`, except those of the receiver's copy.
     pub fn merge_registers(&self, earlier: &[KnownRegister]) -> SmallVec<[KnownRegister; 8]> {
         let mut merged = SmallVec::<[KnownRegister; 8]>::from_slice(earlier);

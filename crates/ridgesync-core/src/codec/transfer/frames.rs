@@ -22,7 +22,7 @@ use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::shared::priming::code_priming;
 use crate::items::SlotDifference;
 use crate::varint::Reader;
-use crate::{BoardId, DecodeError, Entry, Stamp};
+use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
 
 /// A segment has twice the bytes of slots that its frame should take when coded, within these bounds.
 const MIN_SEGMENT_LENGTH: usize = 256;
@@ -41,6 +41,7 @@ pub struct Source {
 pub struct TransferModel {
     state: SharedState,
     content: Box<ContentModel>,
+    cut: DotSet,
     /// The first frame takes both.
     lexicons: Vec<Lexicon>,
     references: Vec<Entry>,
@@ -67,10 +68,12 @@ impl TransferModel {
     /// Starts a transfer.
     pub fn new(context: &TransferContext, dictionary: Dictionary) -> Self {
         let (content, board_gaps, is_last_segment, has_room) = Default::default();
-        let state = SharedState::new(&context.boards, BaseBoards::new(dictionary.into()));
+        let state =
+            SharedState::new(&context.boards, BaseBoards::new(dictionary.into()), context.cut.clone());
         Self {
             state,
             content,
+            cut: context.cut.clone(),
             lexicons: context.lexicons.clone(),
             references: context.references.clone(),
             position: Some(context.start.clone()),
@@ -260,7 +263,8 @@ impl TransferModel {
         {
             let base = BaseBoards::new(self.state.base.dictionary.clone());
             let values = ValueModel::new(self.state.values.get_lexicon());
-            self.state = SharedState { values, ..SharedState::new(self.state.boards.scope(), base) };
+            self.state =
+                SharedState { values, ..SharedState::new(self.state.boards.scope(), base, self.cut.clone()) };
             *self.content = ContentModel::default();
         }
     }

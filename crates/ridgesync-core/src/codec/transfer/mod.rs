@@ -1,12 +1,13 @@
 //! A state transfer: a difference in frames, ascending by board and item id. The models persist from frame to frame.
 //!
 //! `frames` divides it into segments. `keys` names the slots of a segment, with `ids` and `origins` for new items.
-//! `slots` codes each of them with `locations`, `fields` and `counters`, from the receiver's copy of the item (`base`),
+//! `slots` codes each of them with `locations`, `fields`, `counters` and `dots`, from the receiver's copy of the item (`base`),
 //! its slots on earlier boards (`items`) and entries that both sides have (`references`).
 
 mod base;
 mod context;
 mod counters;
+mod dots;
 mod fields;
 mod frames;
 mod ids;
@@ -33,7 +34,7 @@ use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::lexicon::Lexicon;
 use super::shared::dictionary::Dictionary;
 use crate::items::{BoardMap, find_wall_s};
-use crate::{BoardId, DecodeError, Entry, Stamp};
+use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
 
 /// The bytes of slots that a board outside the dictionary is assumed to have. It bounds only the effort of priming.
 const ASSUMED_BOARD_LENGTH: usize = 8 << 10;
@@ -45,6 +46,8 @@ pub struct TransferContext {
     pub boards: Vec<BoardId>,
     /// The boards of the scope that the receiver shows at the dictionary's cut, ascending.
     pub dictionary_boards: Vec<BoardId>,
+    /// The cut that the slots lead to. It predicts the dots of their versions.
+    pub cut: DotSet,
     /// The slots below it are not sent.
     pub start: SlotPosition,
     /// Entries that both sides have, in the same order, whose tasks the difference probably changes.

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext, SlotHead};
 use super::counters::CounterModel;
+use super::dots::code_dots;
 use super::fields::{FieldModel, OUTCOME_COUNT, Outcome};
 use super::items::{Expectation, ItemHistory, OpenArrival};
 use super::locations::{LINK_COUNT, LocationModel, classify_link};
@@ -140,9 +141,10 @@ impl SlotModel {
             (&keys, outcome),
             &mut result,
         );
-        let move_state = has_move_state
+        let mut move_state = has_move_state
             .then(|| self.move_states.code(coder, change.get_move_state(), (&slot, &keys), state))
             .transpose()?;
+        code_dots(coder, change, (&mut slot, &mut keys, &mut self.fields, move_state.as_mut()), state)?;
         self.record_item((&slot, item, keys.first().copied()), (head.item, foreign_board), state);
         if !C::IS_ENCODER {
             let data = &mut result.change;

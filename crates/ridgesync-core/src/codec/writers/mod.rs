@@ -3,10 +3,12 @@
 //! A writer is coded as its device, and then as one of that device's runs, so a restart resets no statistics.
 
 mod new_devices;
+mod versions;
 
 use foldhash::HashMap;
 
 use self::new_devices::NewDeviceModel;
+pub use self::versions::{DotModel, VersionContext};
 use super::columns::Column;
 use super::dot_sets::WriterIdModel;
 use super::entropy::counts::{DenseCounts, SparseCounts, UNIT};
@@ -20,6 +22,11 @@ const MAX_RUN_AGE: usize = 256;
 const RATE_DECAY: f32 = 0.995;
 const GAP_CLASS_COUNT: usize = 18;
 
+/// The indexes of the roles.
+const AUTHOR: usize = 0;
+const DEPENDENCY: usize = 1;
+const VERSION: usize = 2;
+
 /// The index of a writer's device in the order of first appearance.
 pub type WriterIndex = u32;
 
@@ -29,7 +36,8 @@ pub struct WriterModel {
     from: DotSet,
     devices: Vec<Device>,
     indices: HashMap<DeviceId, WriterIndex>,
-    roles: [Role; 2],
+    /// By [`AUTHOR`], [`DEPENDENCY`] and [`VERSION`].
+    roles: [Role; 3],
     new_devices: NewDeviceModel,
     previous_author: Option<WriterIndex>,
     /// The entries so far. It serves as a clock that slows down when the fleet does.
@@ -82,7 +90,7 @@ impl Device {
     }
 }
 
-/// How writers occur as authors, or in dependencies.
+/// How writers occur as authors, in dependencies, or in versions.
 #[derive(Default)]
 struct Role {
     is_new: [BitModel; 2],
@@ -106,13 +114,16 @@ impl WriterModel {
         dot: Dot,
     ) -> Result<(Dot, WriterIndex, bool), DecodeError> {
         coder.set_column(Column::Writers);
-        let index = self.code_device(coder, dot.writer.device(), None)?;
+        let repeat_count = self.roles[AUTHOR].repeat_count;
+        let guess = self.previous_author.map(|symbol| Guess { symbol, class: repeat_count });
+        let context = (&mut SparseCounts::default(), guess);
+        let index = self.code_device(coder, dot.writer.device(), (AUTHOR, repeat_count > 1), context)?;
         let previous_run_index = self.devices[index as usize].run_index;
-        let run_index = self.code_run(coder, index, dot.writer, false)?;
+        let run_index = self.code_run(coder, index, dot.writer, AUTHOR)?;
         self.devices[index as usize].run_index = run_index;
         let has_restarted = run_index != previous_run_index;
         let is_same_writer = self.previous_author.replace(index) == Some(index);
-        let repeat_count = &mut self.roles[0].repeat_count;
+        let repeat_count = &mut self.roles[AUTHOR].repeat_count;
         *repeat_count = if is_same_writer { (*repeat_count + 1).min(8) } else { *repeat_count / 2 };
         coder.set_column(Column::Sequences);
         Ok((
@@ -137,11 +148,17 @@ impl WriterModel {
         dependencies.resize(count, Dot::default());
         for dependency in dependencies {
             coder.check_input()?;
-            let cell_count = self.devices[author as usize].dependencies.cells().len();
-            let index = self.code_device(coder, dependency.writer.device(), Some(author))?;
-            self.cell_count +=
-                self.devices[author as usize].dependencies.cells().len().saturating_sub(cell_count);
-            let run_index = self.code_run(coder, index, dependency.writer, true)?;
+            let mut counts = std::mem::take(&mut self.devices[author as usize].dependencies);
+            let cell_count = counts.cells().len();
+            let index = self.code_device(
+                coder,
+                dependency.writer.device(),
+                (DEPENDENCY, false),
+                (&mut counts, None),
+            )?;
+            self.cell_count += counts.cells().len().saturating_sub(cell_count);
+            self.devices[author as usize].dependencies = counts;
+            let run_index = self.code_run(coder, index, dependency.writer, DEPENDENCY)?;
             let device = &mut self.devices[index as usize];
             let writer = &mut device.runs[run_index];
             let context = if writer.dependency_sequence > writer.sequence {
@@ -161,29 +178,39 @@ impl WriterModel {
         Ok(())
     }
 
+    /// Codes the writer `id` of a version, whose board has had the devices `counts`. Returns it with its last known sequence
+    /// number, and its device's index.
+    fn code_version_writer<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        id: WriterId,
+        counts: &mut SparseCounts,
+        guess: Option<Guess>,
+    ) -> Result<(Dot, WriterIndex), DecodeError> {
+        let has_few_samples = counts.total() < 4 * counts.cells().len() as u32 + 1;
+        let index = self.code_device(coder, id.device(), (VERSION, has_few_samples), (counts, guess))?;
+        let run_index = self.code_run(coder, index, id, VERSION)?;
+        let run = &self.devices[index as usize].runs[run_index];
+        Ok((Dot::new(run.id, run.sequence), index))
+    }
+
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
         self.devices.len() * 200 + self.cell_count * 16
     }
 
-    /// Codes the device of an author, or of a writer that `dependent` depends on.
+    /// Codes the device of a writer in `role`. `novelty_class` is the context of whether that is new to the stream.
     #[inline]
     fn code_device<C: Coder>(
         &mut self,
         coder: &mut C,
         id: DeviceId,
-        dependent: Option<WriterIndex>,
+        (role, novelty_class): (usize, bool),
+        (context, guess): (&mut SparseCounts, Option<Guess>),
     ) -> Result<WriterIndex, DecodeError> {
         let known = if C::IS_ENCODER { self.indices.get(&id).copied() } else { None };
-        let role = &mut self.roles[usize::from(dependent.is_some())];
-        let count = self.devices.len() as u32;
-        let mut no_context = SparseCounts::default();
-        let context =
-            dependent.map_or(&mut no_context, |index| &mut self.devices[index as usize].dependencies);
-        if count > 0 && !role.is_new[usize::from(role.repeat_count > 1)].code_drifting(coder, known.is_none())
-        {
-            let guess = self.previous_author.filter(|_| dependent.is_none());
-            let guess = guess.map(|symbol| Guess { symbol, class: role.repeat_count });
+        let (role, count) = (&mut self.roles[role], self.devices.len() as u32);
+        if count > 0 && !role.is_new[usize::from(novelty_class)].code_drifting(coder, known.is_none()) {
             return Ok(role.mixer.code(
                 coder,
                 (known.unwrap_or(0), count),
@@ -208,10 +235,9 @@ impl WriterModel {
         coder: &mut C,
         index: WriterIndex,
         id: WriterId,
-        is_dependency: bool,
+        role: usize,
     ) -> Result<usize, DecodeError> {
-        let (device, model) =
-            (&mut self.devices[index as usize], &mut self.roles[usize::from(is_dependency)].runs);
+        let (device, model) = (&mut self.devices[index as usize], &mut self.roles[role].runs);
         if let Some(run_index) = model.code_known(coder, id, device)? {
             return Ok(run_index);
         }

@@ -27,6 +27,17 @@ pub(crate) struct MoveState {
     pub marked_under: Option<(Stamp, Option<BoardId>)>,
 }
 
+impl MoveState {
+    /// The stamps of its three members.
+    pub fn list_stamps_mut(&mut self) -> [Option<&mut Stamp>; 3] {
+        [
+            self.undecided_through.as_mut(),
+            self.lost_move.as_mut(),
+            self.marked_under.as_mut().map(|key| &mut key.0),
+        ]
+    }
+}
+
 impl SlotData<'_> {
     /// Appends the location map and `lost_moves` of this slot on `board`.
     #[inline]

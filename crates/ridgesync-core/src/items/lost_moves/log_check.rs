@@ -294,6 +294,7 @@ fn build_correction(
         stated_count: None,
         time: None,
         field_stamps: Vec::new(),
+        dot: None,
         facts,
         effect: Effect::Repair { content, locations },
     };

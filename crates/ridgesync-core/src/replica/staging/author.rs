@@ -54,7 +54,7 @@ impl Author {
     }
 
     /// The dot of the next local entry. Its writer is the highest of this device that `state` knows, so that a
-    /// cut has the lowest dots of each device.
+    /// cut has the lowest dots of each device. It stays the same until that entry is staged.
     pub fn allocate_dot(&mut self, state: &State) -> Dot {
         let device = state.device();
         let known = [&**state.visible(), state.whole(), state.archived()].map(DotSet::clone);

@@ -1,9 +1,14 @@
 //! What a write-off does to the log. `state::notices::write_offs` explains the rule.
 
+use std::collections::BTreeSet;
+
 use crate::DotSet;
 use crate::replica::log::{append_entry, finish_removal, remove_entries, store_entries};
 use crate::replica::staging::Staging;
-use crate::state::{CustodyEvent, MAX_REISSUE_HEAD_COUNT, NoticeEvent, VisibilityEvent, create_placeholder};
+use crate::state::{
+    CustodyEvent, Defect, MAX_REISSUE_HEAD_COUNT, NoticeEvent, ReplacementEvent, VisibilityEvent,
+    create_placeholder,
+};
 use crate::store::{Store, StoreError};
 
 /// Acts on the write-offs that have not been applied, which includes those of an archive of release 0.3.
@@ -44,6 +49,9 @@ pub fn apply_write_offs(staging: &mut Staging<impl Store>) -> Result<bool, Store
     let previous = staging.state.visible().clone();
     staging.record(NoticeEvent::WriteOffsApplied { dots, reissued })?;
     let reissues = staging.state.visible().difference(&previous);
+    if !reissues.is_empty() && staging.state.keeps_whole_log() {
+        mark_copying_boards(staging)?;
+    }
     if reissues.count_ranges() > MAX_REISSUE_HEAD_COUNT
         && staging.writes_repairs()
         && !staging.state.active().is_empty()
@@ -55,6 +63,19 @@ pub fn apply_write_offs(staging: &mut Staging<impl Store>) -> Result<bool, Store
         staging.record(VisibilityEvent::HeadsAdded(reissues))?;
     }
     finish_removal(staging).map(|()| true)
+}
+
+/// Marks the boards on which a move or a repair has copied a version from a written-off entry. This device shows that entry under
+/// its reissue. But the devices that apply such a copy from now on remove the version, and need a repair that carries it.
+fn mark_copying_boards(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let (no_copies, mut boards) = (DotSet::new(), BTreeSet::new());
+    let exclusion = staging.state.create_exclusion(&no_copies);
+    staging.store.scan_dots(&staging.state.visible().intersection(staging.state.whole()), &mut |entry| {
+        let changed =
+            entry.slices().filter(|&(board, slice)| exclusion.filter_slice(entry, board, slice) != slice);
+        boards.extend(changed.map(|(board, _)| board));
+    })?;
+    staging.record(ReplacementEvent::DefectFound(Defect::Unverified, boards.into_iter().collect()))
 }
 
 /// Reacts to reissues of unverified write-offs, and stores evicted placeholders again.

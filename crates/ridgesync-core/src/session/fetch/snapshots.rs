@@ -55,7 +55,11 @@ impl SnapshotReceiver {
             stamp: run.stamp,
             write_offs: run.write_offs.set,
         };
-        let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
+        let context = TransferContext {
+            boards: run.boards.iter().collect(),
+            cut: snapshot_cut.cut.to_dots(),
+            ..TransferContext::default()
+        };
         Ok(Self {
             cut_id: snapshot_cut.compute_id(),
             snapshot_cut,

@@ -71,6 +71,7 @@ impl TransferReceiver {
         let context = TransferContext {
             boards: scope.iter().collect(),
             dictionary_boards: scope.intersection(shown).iter().filter(|_| uses_dictionary).collect(),
+            cut: sets.cut.set.clone(),
             start: start.clone(),
             ..TransferContext::default()
         };

@@ -219,6 +219,7 @@ impl SnapshotSource {
         let partial = parts.iter().filter(|part| !part.piece.start.is_empty() || part.piece.end.is_some());
         let context = TransferContext {
             boards: parts.iter().map(|part| part.board).collect(),
+            cut: snapshot_cut.cut.to_dots(),
             lexicons: Vec::from_iter(channel.lexicons.find_common()),
             ..TransferContext::default()
         };

@@ -249,6 +249,7 @@ impl TransferSource {
             }),
             boards: header.sets.scope.iter().collect(),
             dictionary_boards: shown.iter().filter(|_| header.uses_dictionary).collect(),
+            cut: header.sets.cut.set.clone(),
             start: header.start.clone(),
         };
         let shown_entries = selection

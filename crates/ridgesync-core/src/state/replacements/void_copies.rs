@@ -3,7 +3,6 @@
 //! All active boards exclude the same copies. A copy that is void when it enters the visible cut is never applied. Any other
 //! change of the void copies takes effect when the boards that it affects have been replaced.
 
-use std::cell::LazyCell;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
@@ -35,15 +34,10 @@ impl State {
     pub fn get_copy_index(&self) -> &CopyIndex {
         self.replacements.void_copies.index.get_or_init(|| {
             let (write_offs, reissued_dots) =
-                (self.notices.collect_write_offs(), LazyCell::new(|| self.notices.compute_reissued_dots()));
+                (self.notices.collect_write_offs(), self.notices.compute_reissued_dots());
             let notices = self.notices.all().keys().filter(|notice| notice.is_effective(&write_offs));
-            CopyIndex::new(Vec::from_iter(notices).into_iter(), |mut dot| {
-                // A reissue can be written off in turn.
-                while write_offs.contains(dot) {
-                    dot = reissued_dots.get_dot(dot);
-                }
-                dot
-            })
+            let reissues = write_offs.iter().map(|dot| (dot, reissued_dots.get_dot(dot))).collect();
+            CopyIndex::new(Vec::from_iter(notices).into_iter(), reissues)
         })
     }
 
@@ -53,7 +47,13 @@ impl State {
     }
 
     pub fn get_exclusion(&self) -> Exclusion<'_> {
-        Exclusion::new(self.get_copy_index(), &self.replacements.void_copies.excluded)
+        self.create_exclusion(&self.replacements.void_copies.excluded)
+    }
+
+    /// Like [`State::get_exclusion`], with the void copies `dots`.
+    pub fn create_exclusion<'a>(&'a self, dots: &'a DotSet) -> Exclusion<'a> {
+        let write_offs = [self.notices.applied_write_offs(), self.replacements.get_written_off()];
+        Exclusion::new(self.get_copy_index(), dots, write_offs)
     }
 
     /// The copy that counts in place of `dot`, which is `dot` unless the active boards exclude that.
@@ -81,12 +81,12 @@ impl State {
     pub(in crate::state) fn extend_excluded(&mut self, excluded: DotSet) {
         let added = excluded.difference(&self.replacements.void_copies.excluded);
         self.replacements.void_copies.excluded = excluded;
-        // A device that replays the log also filters an earlier move that carried another write with an equal stamp. It then
-        // needs a repair, so the devices that write those must filter that move too.
+        // A device that replays the log also filters an earlier move that carried a version with an equal stamp and no dot. It
+        // then needs a repair, so the devices that write those must filter that move too.
         if !added.is_empty() && self.keeps_whole_log() && self.visible().is_subset(self.whole()) {
             let boards = self.boards().iter().filter(|(board, slots)| {
                 self.get_copy_index().has_written_slot(&added, (**board, slots), |slot, stamp| {
-                    slot.parse().has_version_from(stamp)
+                    slot.parse().list_versions().any(|version| version >= stamp && version.dot().is_none())
                 })
             });
             self.mark_defective(Defect::Unverified, &boards.map(|(board, _)| *board).collect());

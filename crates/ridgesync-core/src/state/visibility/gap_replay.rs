@@ -6,7 +6,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::slice_batch::SliceBatch;
-use crate::duplicates::Exclusion;
 use crate::items::{Birth, BoardState, ItemKey, parse_slice};
 use crate::state::{Defect, State};
 use crate::store::{StoreError, StoreReader};
@@ -85,7 +84,7 @@ impl State {
             let (mut former, mut slots) = (BoardState::default(), BoardState::default());
             former_batch.apply_slices(board, &mut former);
             batch.apply_slices(board, &mut slots);
-            let exclusion = Exclusion::new(self.get_copy_index(), &added);
+            let exclusion = self.create_exclusion(&added);
             let list_void_stamps = |key: ItemKey<'_>| exclusion.list_void_stamps(board, key);
             if !slots.add_unlogged_operations(board, (&self.boards()[&board], &former), list_void_stamps) {
                 self.mark_defective(Defect::Unverified, &[board].into_iter().collect());

@@ -5,7 +5,6 @@ use std::mem::take;
 use super::slice_batch::SliceBatch;
 use super::{MAX_BOARD_HEAD_COUNT, PreparedBoards};
 use crate::causality::{DependencyGraph, close_cut};
-use crate::duplicates::Exclusion;
 use crate::items::BoardState;
 use crate::state::{State, StateTransfer};
 use crate::store::{StoreError, StoreReader};
@@ -33,7 +32,7 @@ pub(crate) struct LoadedStep {
 #[derive(Debug, PartialEq)]
 struct StepInputs {
     added: DotSet,
-    dot_sets: [DotSet; 2],
+    dot_sets: [DotSet; 4],
     /// The void copies that the boards exclude after the step.
     excluded: DotSet,
     board_sets: [BoardSet; 2],
@@ -72,7 +71,7 @@ impl State {
             added
         };
         let inputs = self.collect_step_inputs(added);
-        let exclusion = Exclusion::new(self.get_copy_index(), &inputs.excluded);
+        let exclusion = self.create_exclusion(&inputs.excluded);
         store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
             if self.role.is_archive() {
@@ -162,7 +161,12 @@ impl State {
     fn collect_step_inputs(&self, added: &DotSet) -> StepInputs {
         StepInputs {
             added: added.clone(),
-            dot_sets: [self.archived().to_dots(), self.custody.pinned_dots().clone()],
+            dot_sets: [
+                self.archived().to_dots(),
+                self.custody.pinned_dots().clone(),
+                self.notices.applied_write_offs().clone(),
+                self.replacements.get_written_off().clone(),
+            ],
             excluded: self.find_excluded_after(added),
             board_sets: [self.active().clone(), self.joining().clone()],
         }
