@@ -1,11 +1,11 @@
 //! Finds the postings of the items that have had one id on a board, and tells those items apart on every board.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ridgesync_core::items::{Birth, ItemKey, Slot};
 use ridgesync_core::store::{StoreError, StoreReader};
-use ridgesync_core::{BoardId, View};
+use ridgesync_core::{BoardId, Notice, View};
 
 use super::index::HistoryIndex;
 use super::operations::{TRANSLATED_BIRTH_HASH, hash_birth};
@@ -117,9 +117,14 @@ impl<'a> Lineages<'a> {
                 .flat_map(|state| state.slots_with_id(id))
                 .map(|slot| slot.key().birth)
         };
+        let unlinked = collect_unlinked_boards(view, segments, unindexed, id)?;
         let (mut lineages, mut postings_by_board) = (Self::default(), BTreeMap::new());
         for lineage in list_births(first_board).filter(|birth| !excluded_births.contains(birth)) {
             let mut pending = vec![(first_board, lineage)];
+            if lineage.board().is_some() && !lineage.is_from_earlier_release() {
+                let boards = unlinked.get(&hash_birth(lineage)).into_iter().flatten();
+                pending.extend(boards.map(|&board| (board, lineage)));
+            }
             while let Some(key @ (board, birth)) = pending.pop() {
                 if lineages.by_slot.contains_key(&key) {
                     continue;
@@ -161,4 +166,25 @@ impl<'a> Lineages<'a> {
         }
         Ok(lineages)
     }
+}
+
+/// By the hash of the birth, the boards with edits of `id` to which no move need lead. A written-off move has no postings, but the
+/// edits on its destination stay. Without a write-off, the result is empty.
+fn collect_unlinked_boards(
+    view: &View,
+    segments: &[Arc<Segment>],
+    unindexed: &[Posting],
+    id: &[u8],
+) -> Result<BTreeMap<u16, BTreeSet<BoardId>>, Arc<Segment>> {
+    let mut boards = BTreeMap::<_, BTreeSet<_>>::new();
+    if view.notices().any(|signed| matches!(signed.notice, Notice::WriteOff { .. })) {
+        let mut postings = unindexed.to_vec();
+        for segment in segments {
+            segment.find_all_postings(hash_id(id), &mut postings).map_err(|_| segment.clone())?;
+        }
+        for posting in postings {
+            boards.entry(posting.birth_hash).or_default().insert(posting.board);
+        }
+    }
+    Ok(boards)
 }

@@ -151,6 +151,16 @@ impl Segment {
         Ok(())
     }
 
+    /// Appends the postings of `id_hash` on all boards.
+    pub(super) fn find_all_postings(&self, id_hash: u32, output: &mut Vec<Posting>) -> io::Result<()> {
+        let pages = &self.header.pages;
+        let first_page = pages.partition_point(|page| page.first_key.0 < id_hash).saturating_sub(1);
+        for page in first_page..pages.partition_point(|page| page.first_key.0 <= id_hash) {
+            output.extend(self.read_page(page, id_hash)?);
+        }
+        Ok(())
+    }
+
     /// The file is opened for each page, so that an archive's descriptors do not grow with its history.
     fn read_page(&self, page: usize, id_hash: u32) -> io::Result<Vec<Posting>> {
         let pages = &self.header.pages;
