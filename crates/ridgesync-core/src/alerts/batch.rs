@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{AlertId, AlertLog, Content, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH, Record, Thread};
+use crate::types::request_identity::RequestIdentity;
 use crate::types::serialization::serialize;
 use crate::{DecodeError, DeviceId};
 
@@ -82,9 +83,9 @@ impl AlertBatch {
     }
 
     /// The alerts of `sender` that have a request, each with its hash.
-    pub fn list_requests(&self, sender: DeviceId) -> impl Iterator<Item = (AlertId, u64)> + '_ {
+    pub fn list_requests(&self, sender: DeviceId) -> impl Iterator<Item = (AlertId, RequestIdentity)> + '_ {
         let sent = self.threads.iter().filter(move |part| part.id.sender() == sender);
-        sent.filter_map(|part| Some((part.id, part.alert.as_ref()?.0.request_hash?)))
+        sent.filter_map(|part| Some((part.id, part.alert.as_ref()?.0.request?)))
     }
 
     /// The alerts whose `sent_at_s` is later than their age allows at `wall_s`.

@@ -23,6 +23,7 @@ pub(crate) use self::log::{AlertChange, AlertEvent, AlertLog, LogPosition, Recor
 pub(crate) use self::order::{Order, RankScope};
 pub use self::recovery::MirroredAlerts;
 use crate::BoardSet;
+use crate::types::request_identity::{self, RequestIdentity};
 use crate::types::serialization::compute_hash;
 
 /// The longest text of an alert, in bytes.
@@ -43,7 +44,8 @@ pub(crate) const MAX_UNARCHIVED_COUNT: usize = 2_048;
 pub(crate) struct Content {
     pub sent_at_s: u64,
     pub order: Order,
-    pub request_hash: Option<u64>,
+    #[serde(with = "request_identity::optional")]
+    pub request: Option<RequestIdentity>,
     pub boards: BoardSet,
     pub text: Arc<str>,
 }

@@ -8,13 +8,8 @@ const OWN_DEVICE: DeviceId = DeviceId(0);
 
 fn create_alert(sender: u32, nonce: u64, board: u64) -> (AlertId, AlertBatch) {
     let (id, boards) = (AlertId::new(DeviceId(sender), nonce), [BoardId(board)].into_iter().collect());
-    let content = Content {
-        sent_at_s: nonce,
-        order: Order::default(),
-        request_hash: None,
-        boards,
-        text: "text".into(),
-    };
+    let content =
+        Content { sent_at_s: nonce, order: Order::default(), request: None, boards, text: "text".into() };
     (id, AlertBatch::from_alert(id, content, "sender"))
 }
 
@@ -104,7 +99,7 @@ fn the_rank_offset_of_release_0_6_keeps_its_meaning() {
         let bytes = postcard::to_stdvec(&rank_offset).unwrap();
         let order: Order = postcard::from_bytes(&bytes).unwrap();
         assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&order).unwrap()), Ok(order.clone()));
-        Content { sent_at_s, order, request_hash: None, boards: boards.clone(), text: "text".into() }
+        Content { sent_at_s, order, request: None, boards: boards.clone(), text: "text".into() }
     };
     let mut contents = Vec::from([(100, 0), (100, 1), (102, 0), (5, 98), (104, 0), (100, 900)].map(decode));
     let order = Order::follow_alerts(&Vec::from_iter(&contents), 101, &boards);
@@ -146,13 +141,8 @@ fn the_second_copy_returns_what_no_peer_may_have_and_no_expired_alert() {
 fn a_batch_above_a_limit_is_refused() {
     let (id, mut batch) = create_alert(1, 1, 1);
     let text = "x".repeat(MAX_ALERT_TEXT_LENGTH + 1).into();
-    let content = Content {
-        sent_at_s: 0,
-        order: Order::default(),
-        request_hash: None,
-        boards: BoardSet::default(),
-        text,
-    };
+    let content =
+        Content { sent_at_s: 0, order: Order::default(), request: None, boards: BoardSet::default(), text };
     assert!(AlertBatch::decode(&batch.encode()).is_ok());
     batch.threads.push(ThreadPart { id, age_s: 0, alert: Some((content.into(), None)), acks: Vec::new() });
     assert!(AlertBatch::decode(&batch.encode()).is_err());

@@ -1,10 +1,10 @@
 //! Decides whether two entries with one request hash come from the same request. A client that was restored with its device
 //! can use a `request_id` again for other operations.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::items::{
-    Birth, BoardUpdate, Effect, SliceOperation, ValueRef, is_counter_marker, parse_slice,
+    Birth, BoardUpdate, Effect, Operation, SliceOperation, Value, ValueRef, is_counter_marker, parse_slice,
     select_repeated_part, strip_suffix,
 };
 use crate::{BoardId, EntryRef, Stamp};
@@ -30,6 +30,49 @@ pub(crate) fn is_same_request(left: EntryRef<'_>, right: EntryRef<'_>) -> bool {
                 .is_some_and(|items| !items.is_empty() && items == collect_items(right)))
 }
 
+/// Whether a request with `operations` can have committed `entry`, which may be trimmed.
+pub(crate) fn may_come_from(entry: EntryRef<'_>, operations: &[Operation]) -> bool {
+    let mut operations_by_stem = BTreeMap::<_, Vec<&Operation>>::new();
+    for operation in operations {
+        operations_by_stem.entry(find_stem(operation.target().1.as_bytes())).or_default().push(operation);
+    }
+    collect_arguments(entry).iter().all(|(stem, argument)| {
+        match operations_by_stem.get(stem).map(Vec::as_slice) {
+            Some([operation]) => may_cause(operation, argument),
+            // The entry has the combined effect of several operations.
+            named => named.is_some(),
+        }
+    })
+}
+
+/// Whether `operation` can give its item `argument`.
+fn may_cause(operation: &Operation, argument: &Argument<'_>) -> bool {
+    let is_field =
+        |name: &String, value: &Value| *argument == Argument::Field(name.as_bytes(), value.as_ref());
+    match (operation, argument) {
+        (_, Argument::Field([0, ..], _) | Argument::Field(_, ValueRef::Null)) => true,
+        (Operation::Create { fields, .. }, Argument::Field(..)) => {
+            fields.iter().any(|(name, value)| is_field(name, value))
+        }
+        (Operation::Create { .. }, argument) => !matches!(argument, Argument::Move(_) | Argument::Delete),
+        (Operation::Set { fields, .. }, _) => {
+            fields.iter().any(|(name, value)| value.as_ref().is_some_and(|value| is_field(name, value)))
+        }
+        (Operation::Add { board, counter, delta, .. }, _) => {
+            *argument == Argument::Addition(*board, counter.as_bytes(), *delta)
+        }
+        (Operation::Move { to, .. }, Argument::Move(board)) => to == board,
+        // A move carries the task's values.
+        (Operation::Move { .. }, argument) => matches!(argument, Argument::Field(..)),
+        (Operation::Delete { .. }, argument) => *argument == Argument::Delete,
+    }
+}
+
+/// One `id` with a suffix can name an item with that id, or one whose id is its stem.
+fn find_stem(id: &[u8]) -> &[u8] {
+    std::iter::successors(Some(id), |id| strip_suffix(id)).last().unwrap_or_default()
+}
+
 fn list_operations(entry: EntryRef<'_>) -> impl Iterator<Item = (BoardId, SliceOperation<'_>)> {
     entry.slices().flat_map(|(board, slice)| parse_slice(slice).map(move |operation| (board, operation)))
 }
@@ -46,9 +89,7 @@ fn collect_arguments(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Argument<'_>)> {
     let mut arguments = BTreeSet::new();
     for (board, operation) in list_operations(entry) {
         let listed = list_arguments(board, &operation, operation.get_stamp(entry.stamp));
-        // One id with a suffix can name an item with that id, or one whose id is its stem.
-        let stem =
-            std::iter::successors(Some(operation.item), |id| strip_suffix(id)).last().unwrap_or_default();
+        let stem = find_stem(operation.item);
         arguments.extend(listed.into_iter().map(|argument| (stem, argument)));
     }
     arguments

@@ -30,7 +30,7 @@ pub(super) struct CopyWrite {
 
 #[derive(Debug, Default)]
 pub(crate) struct CopyIndex {
-    /// The copies of each notice, ascending.
+    /// The copies of each request of each notice, ascending.
     groups: Vec<Vec<Rank>>,
     /// Two devices can describe one copy differently, if only one of them knows the births of its tasks.
     descriptions: BTreeMap<Dot, BTreeSet<RequestCopy>>,
@@ -56,6 +56,10 @@ impl CopyIndex {
             |notice: &Notice| if let Notice::ProvenRetry { dot } = notice { Some(*dot) } else { None };
         let retries =
             BTreeSet::from_iter(notices.clone().filter_map(get_retry).map(|dot| index.find_current_dot(dot)));
+        let extensions = BTreeMap::from_iter(notices.clone().filter_map(|notice| match notice {
+            Notice::RequestExtension { dot, extension } => Some((index.find_current_dot(*dot), *extension)),
+            _ => None,
+        }));
         for copies in notices.clone().filter_map(Notice::get_copies) {
             let mut ranks = Vec::new();
             let mut originals =
@@ -77,7 +81,13 @@ impl CopyIndex {
             }
             index.correction_hashes.extend(list_correction_hashes(copies).map(|hash| hash.0));
             ranks.sort();
-            index.groups.push(ranks);
+            // A copy whose id is lost stays with the first request.
+            let first = ranks.iter().find_map(|rank| extensions.get(&rank.dot));
+            let mut requests = BTreeMap::<_, Vec<Rank>>::new();
+            for rank in ranks {
+                requests.entry(extensions.get(&rank.dot).or(first)).or_default().push(rank);
+            }
+            index.groups.extend(requests.into_values());
         }
         let mut confirmations = Vec::new();
         for notice in notices {

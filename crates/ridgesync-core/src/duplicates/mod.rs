@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::announcements::{build_announcements, list_announced_requests};
-pub(crate) use self::comparison::is_same_request;
+pub(crate) use self::comparison::{is_same_request, may_come_from};
 pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correction_hashes};
 pub(crate) use self::exclusion::Exclusion;
 pub(crate) use self::index::CopyIndex;

@@ -45,6 +45,14 @@ pub enum Notice {
     /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes. The first selects one
     /// of [`Notice::BUCKET_COUNT`] buckets. A session sends each bucket that differs whole, so issue many into few.
     Statement(Arc<[u8]>),
+    /// The author of an entry that is listed among copies knows its `request_id`. Entries with different extensions are no copies of
+    /// each other, although they have one request hash.
+    RequestExtension {
+        /// The entry.
+        dot: Dot,
+        /// The part of the request's identity that releases before 0.7 did not store.
+        extension: u64,
+    },
 }
 
 impl Notice {
@@ -98,7 +106,7 @@ impl Notice {
             Self::RangeRevocation { first, last } => first <= last,
             Self::Statement(content) => content.len() <= Self::MAX_STATEMENT_LENGTH,
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),
-            Self::ProvenRetry { dot } => dot.is_valid(),
+            Self::ProvenRetry { dot } | Self::RequestExtension { dot, .. } => dot.is_valid(),
             Self::LostVersions(versions) => versions.is_valid(),
             Self::Redirection(redirection) => redirection.is_valid(),
             Self::WriteOff { range } => {

@@ -7,9 +7,9 @@ use crate::alerts::{
     AlertBatch, AlertChange, AlertDelivery, AlertEvent, AlertLog, Capacity, Content, Holder,
     MAX_UNARCHIVED_COUNT, Order, Thread,
 };
-use crate::entry::RequestHash;
 use crate::error::check_limit;
 use crate::store::{Store, StoreError};
+use crate::types::request_identity::RequestIdentity;
 use crate::types::serialization::compute_hash;
 use crate::{
     AlertError, AlertId, BoardId, BoardSet, MAX_ALERT_BOARD_COUNT, MAX_ALERT_TEXT_LENGTH, ReplicaError, Time,
@@ -44,8 +44,7 @@ impl<S: Store> Replica<S> {
                 return Err(ReplicaError::InvalidRequest(message.to_owned()));
             }
         }
-        let (device, request_hash) =
-            (self.staging.state.device(), request_id.map(|id| RequestHash::new(id).0));
+        let (device, request) = (self.staging.state.device(), request_id.map(RequestIdentity::new));
         let id = match request_id {
             Some(request_id) => AlertId::from_request(device, request_id, &boards, text),
             None => AlertId::new(device, self.staging.author.draw_random()),
@@ -75,7 +74,7 @@ impl<S: Store> Replica<S> {
         if let retry_after_s @ 1.. = self.staging.state.alerts().get_send_delay_s(clock_s) {
             return Err(AlertError::RateExceeded { retry_after_s }.into());
         }
-        let content = Content { sent_at_s: now.wall_s, order, request_hash, boards, text: text.into() };
+        let content = Content { sent_at_s: now.wall_s, order, request, boards, text: text.into() };
         let batch = AlertBatch::from_alert(id, content, device_name);
         self.run_staged(|staging, _| merge_alerts(staging, batch, AlertChange::Sent, now))?;
         Ok(id)
@@ -186,8 +185,8 @@ fn insert_alerts(
         return Ok(());
     }
     // That includes the alerts which this device has sent from a disk that was since replaced.
-    for (id, hash) in news.list_requests(device) {
-        index_request(staging, RequestHash(hash), RequestOutcome::AlertSent { id })?;
+    for (id, identity) in news.list_requests(device) {
+        index_request(staging, identity, RequestOutcome::AlertSent { id })?;
     }
     let clock_s = staging.state.read_alert_clock(now);
     let postdated = news.list_postdated(now.wall_s);

@@ -3,10 +3,10 @@
 //! [`Table::RequestEntries`] lists the whole entries of each request hash: those of all devices if this one keeps its whole log,
 //! and otherwise its own. It also keeps the dot of an entry that the log has lost, so a gap only delays a notice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::log::append_tagged_entry;
-use super::requests::list_requests_without_hash;
+use super::requests::{RequestOutcome, list_recorded_requests, list_requests_without_hash};
 use super::staging::Staging;
 use crate::causality::select_outside_past;
 use crate::duplicates::{
@@ -141,7 +141,53 @@ fn build_notices(
         retries.extend(groups.iter_mut().filter_map(|copies| add_correction(copies, correction.as_ref())));
     }
     let proofs = retries.into_iter().map(|dot| Notice::ProvenRetry { dot });
+    let proofs = proofs.chain(list_extensions(staging, &groups)?);
     Ok(proofs.chain(groups.into_iter().map(|copies| Notice::Duplicates { copies: copies.into() })).collect())
+}
+
+/// Separates the requests that an earlier release has taken for copies of one.
+pub fn separate_released_requests(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let groups = Vec::from_iter(
+        staging.state.notices().all().keys().filter_map(Notice::get_copies).map(<[_]>::to_vec),
+    );
+    let notices = match list_extensions(staging, &groups) {
+        // Damage must not prevent the start.
+        Err(StoreError::DamagedEntries(_)) => return Ok(()),
+        result => result?,
+    };
+    record_notices(staging, notices.into_iter().collect()).map(drop)
+}
+
+/// The extensions of the own copies in each of `groups` that this device knows to have several `request_id`s.
+fn list_extensions(
+    staging: &Staging<impl Store>,
+    groups: &[Vec<RequestCopy>],
+) -> Result<Vec<Notice>, StoreError> {
+    let dots = staging.state.select_own_dots(&groups.iter().flatten().map(RequestCopy::get_dot).collect());
+    let mut extensions = BTreeMap::new();
+    staging.store.scan_dots(&dots, &mut |entry| {
+        extensions
+            .extend(entry.get_request_identity().and_then(|identity| Some((entry.dot, identity.extension?))))
+    })?;
+    if (extensions.len() as u64) < dots.count_dots() {
+        let is_copy = |outcome| matches!(outcome, RequestOutcome::Committed { id } if dots.contains(id));
+        for (outcome, identity) in list_recorded_requests(staging, is_copy)? {
+            if let RequestOutcome::Committed { id } = outcome {
+                extensions.extend(identity.extension.map(|extension| (id, extension)));
+            }
+        }
+    }
+    let mut notices = Vec::new();
+    for copies in groups {
+        let known =
+            Vec::from_iter(copies.iter().filter_map(|copy| extensions.get_key_value(&copy.get_dot())));
+        if known.windows(2).any(|pair| pair[0].1 != pair[1].1) {
+            notices.extend(
+                known.into_iter().map(|(&dot, &extension)| Notice::RequestExtension { dot, extension }),
+            );
+        }
+    }
+    Ok(notices)
 }
 
 /// The whole entries that may correct a copy in `groups` or another such entry, in a causal order.
@@ -200,8 +246,11 @@ fn compare_copies(
 ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
     let mut copies = Vec::new();
     staging.store.scan_dots(others, &mut |other| {
-        // The placeholder of a written-off entry has no stamp.
+        let identities = entry.get_request_identity().zip(other.get_request_identity());
+        // The placeholder of a written-off entry has no stamp. The entry of a board's creation has nothing to exclude.
         if other.is_whole()
+            && other.slices().any(|(_, slice)| !slice.is_empty())
+            && !identities.is_some_and(|(own, other)| own.differs_from(other))
             && other.stamp != Stamp::default()
             && (!entry.is_whole() || is_same_request(entry, other))
         {

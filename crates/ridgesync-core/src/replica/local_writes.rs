@@ -3,19 +3,20 @@
 use super::log::append_entry;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
-use super::requests::{publish_board_request, record_request};
+use super::requested_boards::create_requested_board;
+use super::requests::record_request;
 use super::tasks::closed_boards::{forget_automatic_leaves, update_closing};
 use super::tasks::due_slots::repair_boards;
 use super::tasks::future_stamps::FutureStamps;
 use super::tasks::gateway::drop_gateway_boards;
 use super::tasks::hidden_boards::select_boards_to_keep;
 use super::{Replica, RequestOutcome};
-use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{BoardUpdate, CommitTime, Operation, assign_dot, build_slices_with_bounds};
 use crate::state::{DirectoryEvent, KeepRule, ReplicaSetEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
+use crate::types::request_identity::RequestIdentity;
 use crate::{BoardId, BoardSet, Dot, MAX_BOARD_NAME_LENGTH, Precondition, Stamp, Time};
 
 /// The most boards that a tablet stores or joins.
@@ -58,18 +59,18 @@ impl<S: Store> Replica<S> {
         if !self.staging.state.role().is_archive() {
             check_limit("board count", self.staging.state.boards().len() + 1, MAX_REPLICA_SET_SIZE)?;
         }
-        let board = self.staging.author.allocate_board_id(&self.staging.state);
-        self.run_staged(|staging, _| {
+        Ok(self.run_staged(|staging, _| {
             drop_gateway_boards(staging)?;
+            if let Some(request_id) = request_id {
+                let id = create_requested_board(staging, name, request_id)?;
+                return record_request(staging, Some(request_id), RequestOutcome::BoardCreated { id })
+                    .map(|()| id);
+            }
+            let board = staging.author.allocate_board_id(&staging.state);
             staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
             staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
-            mark_private(staging, board)?;
-            if let Some(request_id) = request_id {
-                publish_board_request(staging, request_id, board)?;
-            }
-            record_request(staging, request_id, RequestOutcome::BoardCreated { id: board })
-        })?;
-        Ok(board)
+            mark_private(staging, board).map(|()| board)
+        })?)
     }
 
     /// Starts joining the boards `join`, and hides the boards `leave` at once.
@@ -125,7 +126,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, stamp, future_stamps| {
+        self.commit_request((request_id, operations), now, |state, stamp, future_stamps| {
             check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
             preconditions.iter().try_for_each(|precondition| precondition.check(state))?;
             for board in operations.iter().flat_map(Operation::boards) {
@@ -151,7 +152,7 @@ impl<S: Store> Replica<S> {
         tags: &[String],
         request_id: Option<&str>,
     ) -> Result<(), ReplicaError> {
-        if tags.is_empty() || self.has_outcome(request_id)? {
+        if tags.is_empty() || self.has_outcome(request_id, operations)? {
             return Ok(());
         }
         if tags.len() > operations.len() {
@@ -173,7 +174,7 @@ impl<S: Store> Replica<S> {
         expected: BoardUpdate<'_>,
         request_id: Option<&str>,
     ) -> Result<(), ReplicaError> {
-        if expected == BoardUpdate::default() || self.has_outcome(request_id)? {
+        if expected == BoardUpdate::default() || self.has_outcome(request_id, &[])? {
             return Ok(());
         }
         let slots = self.staging.state.get_board(board)?;
@@ -190,8 +191,16 @@ impl<S: Store> Replica<S> {
         )))
     }
 
-    fn has_outcome(&mut self, request_id: Option<&str>) -> Result<bool, ReplicaError> {
-        Ok(request_id.map(|request_id| self.find_request(request_id)).transpose()?.flatten().is_some())
+    fn has_outcome(
+        &mut self,
+        request_id: Option<&str>,
+        operations: &[Operation],
+    ) -> Result<bool, ReplicaError> {
+        Ok(request_id
+            .map(|request_id| self.find_request_with(request_id, operations))
+            .transpose()?
+            .flatten()
+            .is_some())
     }
 
     /// Stages the slices that `build` returns for the state and the entry's stamp, unless `request_id` is known.
@@ -201,8 +210,18 @@ impl<S: Store> Replica<S> {
         now: Time,
         build: impl Fn(&State, Stamp, &FutureStamps) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
     ) -> Result<Dot, ReplicaError> {
+        self.commit_request((request_id, &[]), now, build)
+    }
+
+    /// Like [`Replica::commit_slices`], for a request that has `operations`.
+    fn commit_request(
+        &mut self,
+        (request_id, operations): (Option<&str>, &[Operation]),
+        now: Time,
+        build: impl Fn(&State, Stamp, &FutureStamps) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
+    ) -> Result<Dot, ReplicaError> {
         if let Some(request_id) = request_id {
-            match self.find_request(request_id)? {
+            match self.find_request_with(request_id, operations)? {
                 Some(RequestOutcome::Committed { id }) => return Ok(id),
                 Some(outcome) => return Err(outcome.into_error(request_id)),
                 None => {}
@@ -222,7 +241,7 @@ impl<S: Store> Replica<S> {
         Ok(self.run_staged(|staging, tasks| {
             staging.state.observe_stamp(stamp);
             assign_dot(&mut slices, stamp, staging.author.allocate_dot(&staging.state));
-            let dot = append_entry(staging, stamp, request_id.map(RequestHash::new), &slices)?;
+            let dot = append_entry(staging, stamp, request_id.map(RequestIdentity::new), &slices)?;
             tasks.future_stamps.record_commit(now.wall_s, &staging.state);
             record_request(staging, request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)

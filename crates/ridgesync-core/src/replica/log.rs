@@ -7,9 +7,10 @@ use super::duplicates::{find_duplicates, record_lineage};
 use super::names::learn_board_updates;
 use super::requests::index_requests;
 use super::staging::Staging;
-use crate::entry::{Exemption, RequestHash};
+use crate::entry::Exemption;
 use crate::state::{LogEvent, RelayEvent, State, VisibilityEvent, create_placeholder};
 use crate::store::{Store, StoreError};
+use crate::types::request_identity::RequestIdentity;
 use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
 
 /// Removes `dots` from the log and from `whole` and `coverage`.
@@ -109,10 +110,10 @@ pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>)
 pub fn append_entry(
     staging: &mut Staging<impl Store>,
     stamp: Stamp,
-    request_hash: Option<RequestHash>,
+    request: Option<RequestIdentity>,
     slices: &[(BoardId, Vec<u8>)],
 ) -> Result<Dot, StoreError> {
-    append_tagged_entry(staging, stamp, request_hash.map(RequestHash::to_header_dot), slices)
+    append_tagged_entry(staging, stamp, request.into_iter().flat_map(RequestIdentity::list_tags), slices)
 }
 
 /// Like [`append_entry`]. `tags` precede the exemptions.

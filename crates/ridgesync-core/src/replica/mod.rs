@@ -21,6 +21,7 @@ mod presentation;
 mod private_boards;
 mod recovery;
 mod reports;
+mod requested_boards;
 mod requests;
 mod sharing;
 mod staging;
@@ -36,7 +37,6 @@ pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::staging::Staging;
 use self::staging::author::Author;
 use self::tasks::Tasks;
-use crate::items::BoardMap;
 use crate::migration::load_state;
 use crate::state::{RunId, Settings, State};
 use crate::store::{Store, StoreError};
@@ -53,6 +53,9 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// Equal at two starts only if the store has not been replaced by a copy between them. By default it is `seed`.
     pub lineage: u64,
+    /// Equal at every start of this device, also after a restore, and unknown to clients. The ids of the boards that are
+    /// created with a `request_id` derive from it. By default it is 0.
+    pub secret: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
     /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
@@ -79,6 +82,7 @@ impl ReplicaConfig {
             is_archive,
             seed,
             lineage: seed,
+            secret: 0,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
@@ -87,8 +91,15 @@ impl ReplicaConfig {
     }
 
     fn to_settings(self) -> Settings {
-        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
-        Settings { run: RunId::from_seed(seed), relay_budget_bytes, retention_s, min_coalesced_count, tuning }
+        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, secret, .. } = self;
+        Settings {
+            run: RunId::from_seed(seed),
+            secret,
+            relay_budget_bytes,
+            retention_s,
+            min_coalesced_count,
+            tuning,
+        }
     }
 }
 
@@ -105,7 +116,7 @@ pub struct Replica<S> {
     staging: Staging<S>,
     tasks: Tasks,
     /// What clients read while a full disk prevents the conversion of an earlier release's store.
-    unconverted_boards: Option<BoardMap>,
+    converted_state: Option<Arc<State>>,
     /// Log entries that failed their checksum and are still counted as held.
     damaged: Vec<DotRange>,
 }
@@ -121,7 +132,7 @@ impl<S: Store> Replica<S> {
         }
         if replica.staging.state.persistence().needs_upgrade() {
             replica.staging.state.defer_first_save_point();
-            replica.unconverted_boards = None;
+            replica.converted_state = None;
             replica.publish_state();
             replica.convert_store()?;
         }
@@ -129,15 +140,19 @@ impl<S: Store> Replica<S> {
     }
 
     /// Repairs what an earlier release left inconsistent, before the first view shows it. If the disk is full, reads get
-    /// the repaired boards from memory. Nothing can change them until a flush has succeeded.
+    /// the converted state from memory. Nothing can change it until a flush has succeeded.
     fn convert_store(&mut self) -> Result<(), StoreError> {
-        let mut repaired_boards = None;
-        let result = self.run_staged(|staging, tasks| tasks.repair.run_step(staging)).and_then(|()| {
-            repaired_boards = Some(self.staging.state.select_client_boards());
-            self.flush()
+        let mut converted_state = None;
+        let result = self.run_staged(|staging, tasks| {
+            staging.record_upgrade()?;
+            converted_state = Some(Arc::new(staging.state.clone()));
+            tasks.repair.run_step(staging)?;
+            converted_state = Some(Arc::new(staging.state.clone()));
+            Ok(())
         });
+        let result = result.and_then(|()| self.flush());
         if result.as_ref().is_err_and(|error| *error == StoreError::Full) {
-            self.unconverted_boards = repaired_boards;
+            self.converted_state = converted_state;
             self.publish_state();
             return Ok(());
         }
@@ -146,7 +161,7 @@ impl<S: Store> Replica<S> {
 
     fn from_state(store: S, state: State, author: Author) -> Self {
         let staging = Staging::new(store, state, author);
-        Self { tasks: Tasks::new(&staging.state), staging, unconverted_boards: None, damaged: Vec::new() }
+        Self { tasks: Tasks::new(&staging.state), staging, converted_state: None, damaged: Vec::new() }
     }
 
     /// The last flushed state.
@@ -180,7 +195,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         prepare: impl FnOnce(&Self) -> Result<(), StoreError>,
     ) -> Result<Vec<Change>, StoreError> {
-        let is_unconverted = self.unconverted_boards.is_some();
+        let is_unconverted = self.converted_state.is_some();
         let has_record = self.run_staged(|staging, tasks| {
             // A repeated request stages nothing, so its answer does not wait for the space that the conversion needs.
             if is_unconverted
@@ -228,7 +243,7 @@ impl<S: Store> Replica<S> {
     }
 
     fn publish_state(&mut self) {
-        self.unconverted_boards.take_if(|_| !self.staging.state.persistence().needs_upgrade());
-        self.staging.publish_state(self.unconverted_boards.clone());
+        self.converted_state.take_if(|_| !self.staging.state.persistence().needs_upgrade());
+        self.staging.publish_state(self.converted_state.clone());
     }
 }

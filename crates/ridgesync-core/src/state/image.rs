@@ -111,6 +111,7 @@ impl From<StateImage> for State {
             persistence: Persistence::from_image(&image),
             replacements: image.replacements,
             alerts: Default::default(),
+            converted: None,
         }
     }
 }

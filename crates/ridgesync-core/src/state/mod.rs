@@ -118,12 +118,16 @@ pub(crate) struct State {
     freshness: Freshness,
     persistence: Persistence,
     alerts: AlertLog,
+    /// See [`State::get_client_state`].
+    #[serde(skip)]
+    converted: Option<std::sync::Arc<State>>,
 }
 
 /// What the [`ReplicaConfig`](crate::ReplicaConfig) of this run fixes.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Settings {
     pub run: RunId,
+    pub secret: u64,
     pub relay_budget_bytes: u64,
     pub retention_s: u64,
     pub min_coalesced_count: Option<u32>,
@@ -152,6 +156,12 @@ impl State {
         freshness: &Freshness,
         persistence: &Persistence,
         alerts: &AlertLog,
+    }
+
+    /// The state whose boards, labels and conflicts clients read. It is this one, unless a full disk has kept an earlier release's
+    /// store from its conversion. It is then the converted one, which no peer may see, since the log lacks its repairs.
+    pub fn get_client_state(&self) -> &Self {
+        self.converted.as_deref().unwrap_or(self)
     }
 
     /// Each active board shows exactly the slices of the entries in this cut.

@@ -3,8 +3,10 @@
 //! The other mutators outside events are those of the [`Counters`](super::Counters), of save points, and of single fields that
 //! last for one run.
 
+use std::sync::Arc;
+
 use super::{Settings, State};
-use crate::items::BoardMap;
+
 use crate::store::StoreReader;
 
 impl State {
@@ -30,10 +32,11 @@ impl State {
         state
     }
 
-    /// Sets what readers need of a flushed state. They see `client_boards` in place of the active boards, if it is given.
-    pub fn prepare_view(&mut self, store: &dyn StoreReader, client_boards: Option<BoardMap>) {
+    /// Sets what readers need of a flushed state. `converted` becomes the result of [`State::get_client_state`].
+    pub fn prepare_view(&mut self, store: &dyn StoreReader, converted: Option<Arc<State>>) {
         self.log.set_removal_count(store.get_removal_count());
-        let boards = client_boards.unwrap_or_else(|| self.select_client_boards());
+        self.converted = converted;
+        let boards = self.get_client_state().select_client_boards();
         self.visibility.publish_boards(boards);
     }
 

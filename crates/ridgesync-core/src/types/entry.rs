@@ -9,8 +9,8 @@
 //! slices        (board: u64 LE, length: varint, operations), ascending by board, to the end
 //! ```
 //!
-//! A *tag* is a header dot with the sequence number 0: an optional [`RequestHash`], then any [`Exemption`]s. A trimmed entry
-//! keeps its tags.
+//! A *tag* is a header dot with the sequence number 0: an optional [`RequestHash`] and its
+//! [extension](super::request_identity), then any [`Exemption`]s. A trimmed entry keeps its tags.
 
 use bytes::Bytes;
 use smallvec::SmallVec;
@@ -27,12 +27,12 @@ const ENTRY_OVERHEAD_BYTES: u64 = 12;
 /// A varint of 0 that is not minimal, so no other body starts with it.
 const TAGGED_TRIMMED_PREFIX: [u8; 2] = [0x80, 0];
 
-/// A hash of the `request_id` of a transaction. A restored device recognizes a repeated request by it.
+/// A hash of the `request_id` of a transaction, under which its copies are looked up. Different ids can have one hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestHash(pub(crate) u64);
 
 impl RequestHash {
-    /// The width. A hash is compared only with those of the same device's entries that peers have returned.
+    /// The width.
     pub(crate) const BIT_COUNT: u32 = 48;
 
     /// Hashes `request_id`.
@@ -166,7 +166,7 @@ impl<'a> EntryRef<'a> {
         self.list_tags().any(|tag| tag == exemption.to_header_dot())
     }
 
-    /// The request hash, if any, and the exemptions.
+    /// The request identity, if any, and the exemptions.
     #[inline]
     pub(crate) fn list_tags(self) -> impl Iterator<Item = Dot> + 'a {
         self.list_header_dots().take_while(|dot| dot.sequence == 0)

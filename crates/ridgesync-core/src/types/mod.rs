@@ -10,6 +10,7 @@ pub(crate) mod prefetch;
 pub(crate) mod range_list;
 pub(crate) mod released_format;
 mod released_stamps;
+pub(crate) mod request_identity;
 pub(crate) mod serialization;
 pub(crate) mod stamp;
 pub mod varint;

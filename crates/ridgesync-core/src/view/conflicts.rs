@@ -35,7 +35,7 @@ impl View {
     ) -> impl Iterator<Item = (ItemKey<'_>, (ConflictId, BoardId, Conflict))> {
         let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
         let mut listed = HashSet::new();
-        (list_recorded_conflicts(&self.0, boards))
+        (list_recorded_conflicts(self.0.get_client_state(), boards))
             .filter(|record| self.check_access(record.board).is_ok())
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
             .map(|mut record| {

@@ -141,7 +141,7 @@ impl View {
 
     /// The latest name of the board `id` that this device has heard of. An active board shows it once the rename is visible.
     pub fn get_latest_board_name(&self, id: BoardId) -> Option<String> {
-        self.present_text(self.0.get_latest_name(id)?)
+        self.present_text(self.0.get_client_state().get_latest_name(id)?)
     }
 
     fn describe_board(&self, id: BoardId, current_as_of_s: Option<u64>) -> BoardInfo {
@@ -150,14 +150,16 @@ impl View {
             Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
             Err(_) => BoardStatus::Absent,
         };
-        let (name, restriction) =
-            (self.0.get_board_name(id).and_then(|name| self.present_text(name)), self.find_restriction(id));
+        let (name, restriction) = (
+            self.0.get_client_state().get_board_name(id).and_then(|name| self.present_text(name)),
+            self.find_restriction(id),
+        );
         let current_as_of_s = current_as_of_s.filter(|_| state == BoardStatus::Active);
         BoardInfo {
             id,
             name,
             state,
-            closed: matches!(self.0.find_closed_value(id), Some((_, true))),
+            closed: matches!(self.0.get_client_state().find_closed_value(id), Some((_, true))),
             current_as_of_s,
             is_forbidden: restriction.as_ref().is_some_and(|restriction| restriction.is_forbidden),
             access_group: restriction.map(|restriction| restriction.access_group),

@@ -31,6 +31,7 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{
     BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice, View,
 };
+use ring::hmac;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -115,6 +116,7 @@ impl Node {
             min_coalesced_count: config.min_coalesced_count,
             tuning: crate::session::create_tuning(info.is_archive),
             lineage: crate::lineage::renew_lineage(&config.data_directory),
+            secret: derive_secret(&identity.seed),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
@@ -304,7 +306,8 @@ impl Node {
         let operations = Arc::new(operations);
         let (shared, access) = (operations.clone(), self.0.access.clone());
         let write = self.writer().write_once(request_id.clone(), move |context| {
-            let guard = WriteGuard::new(&access, context.replica, request_id.as_deref())?;
+            let guard =
+                WriteGuard::for_transaction(&access, context.replica, request_id.as_deref(), &shared)?;
             let sealed = guard.seal_operations(&shared)?;
             let tags = guard.check_tags(context.replica, &shared, tags.clone())?;
             context.replica.check_item_tags(&shared, &tags, request_id.as_deref())?;
@@ -553,4 +556,10 @@ impl Network {
         let task = async move { _ = cancellation.run_until_cancelled(task).await };
         self.host.tasks.spawn_on(task, &self.runtime)
     }
+}
+
+/// The value of [`ReplicaConfig::secret`] for the device key with `seed`. It reveals nothing of that key.
+fn derive_secret(seed: &[u8; 32]) -> u64 {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, seed), b"ridgesync replica secret 1");
+    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
 }

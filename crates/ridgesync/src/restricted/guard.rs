@@ -32,6 +32,16 @@ impl WriteGuard {
         replica: &mut Replica<DiskStore>,
         request_id: Option<&str>,
     ) -> Result<Self> {
+        Self::for_transaction(access, replica, request_id, &[])
+    }
+
+    /// Like [`WriteGuard::new`], for a request that commits `operations`.
+    pub(crate) fn for_transaction(
+        access: &BoardAccess,
+        replica: &mut Replica<DiskStore>,
+        request_id: Option<&str>,
+        operations: &[Operation],
+    ) -> Result<Self> {
         let Some(keyring) = access.get_keyring(replica.get_staged_statements()) else {
             return Ok(Self {
                 state: None,
@@ -39,7 +49,8 @@ impl WriteGuard {
                 nonces: NonceSource::new(&access.seed, None),
             });
         };
-        let is_repeated = request_id.map(|id| replica.find_request(id)).transpose()?.flatten().is_some();
+        let is_repeated =
+            request_id.map(|id| replica.find_request_with(id, operations)).transpose()?.flatten().is_some();
         Ok(Self {
             state: (!is_repeated).then(|| (replica.create_staged_view(), keyring)),
             is_repeated,

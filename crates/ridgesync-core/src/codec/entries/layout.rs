@@ -74,7 +74,8 @@ impl<'a> SourceEntry<'a> {
         let (framing, mut length, mut element_count) = (&mut self.key, 0, 0);
         write_header(framing, entry.is_whole(), &SmallVec::<[Dot; 4]>::from_iter(entry.list_header_dots()));
         // Exemptions are rare, so they have no model.
-        let has_exemption = entry.list_tags().count() > usize::from(entry.request_hash().is_some());
+        let has_exemption = entry.list_tags().count()
+            > entry.get_request_identity().map_or(0, |identity| identity.list_tags().count());
         if has_exemption || !entry.body.starts_with(framing) {
             return false;
         }

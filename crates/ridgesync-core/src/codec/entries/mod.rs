@@ -34,6 +34,7 @@ use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::stream_context::{References, StreamContext};
 use crate::codec::writers::WriterModel;
 use crate::entry::RequestHash;
+use crate::types::request_identity::RequestIdentity;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// The entry that an operation belongs to.
@@ -75,6 +76,7 @@ pub struct EntryModel {
     is_whole: [BitModel; 2],
     was_whole: bool,
     has_request_hash: BitModel,
+    has_request_extension: BitModel,
     header_dots: Vec<Dot>,
 }
 
@@ -129,10 +131,13 @@ impl EntryModel {
                 MAX_MODELLED_LENGTH / 8,
             )?;
         }
-        let hash = entry.request_hash();
-        if self.has_request_hash.code(coder, hash.is_some()) {
-            let bits = coder.code_raw_bits(hash.map_or(0, |hash| hash.0), RequestHash::BIT_COUNT);
-            self.header_dots.insert(0, RequestHash(bits).to_header_dot());
+        let identity = entry.get_request_identity();
+        if self.has_request_hash.code(coder, identity.is_some()) {
+            let RequestIdentity { hash, extension } = identity.unwrap_or(RequestHash(0).into());
+            let hash = RequestHash(coder.code_raw_bits(hash.0, RequestHash::BIT_COUNT));
+            let extension = (self.has_request_extension.code(coder, extension.is_some()))
+                .then(|| coder.code_raw_bits(extension.unwrap_or(0), RequestIdentity::EXTENSION_BIT_COUNT));
+            self.header_dots.splice(..0, RequestIdentity { hash, extension }.list_tags());
         }
         coder.set_column(Column::Stamps);
         let time = source.operations.first().and_then(|source| source.operation.time);

@@ -12,8 +12,8 @@ use self::author::Author;
 use self::downloads::Downloads;
 use self::invalidations::Invalidations;
 use self::unlisted::{find_unlisted_transactions, get_listed_state};
+use super::duplicates::separate_released_requests;
 use super::names::upgrade_labels;
-use crate::items::BoardMap;
 use crate::state::{Event, State, UpgradeEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{Change, View};
@@ -75,9 +75,9 @@ impl<S: Store> Staging<S> {
         std::mem::take(&mut self.changes)
     }
 
-    /// Makes the staged state the flushed one. Readers see `client_boards` in place of the active boards, if it is given.
-    pub fn publish_state(&mut self, client_boards: Option<BoardMap>) {
-        self.state.prepare_view(&self.store, client_boards);
+    /// Makes the staged state the flushed one. Clients read `converted` in its place, if it is given.
+    pub fn publish_state(&mut self, converted: Option<Arc<State>>) {
+        self.state.prepare_view(&self.store, converted);
         self.flushed = View(Arc::new(self.state.clone()), None);
     }
 
@@ -135,6 +135,7 @@ impl<S: Store> Staging<S> {
         }
         if self.state.persistence().needs_upgrade() {
             self.record(UpgradeEvent::ToFormat7)?;
+            separate_released_requests(self)?;
         }
         if needs_labels {
             upgrade_labels(self)?;

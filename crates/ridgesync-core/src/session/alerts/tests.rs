@@ -6,6 +6,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::alerts::{AlertBatch, AlertDelivery, Content};
 use crate::local::{apply_deliveries, exchange_bytes};
+use crate::types::request_identity::RequestIdentity;
 use crate::{
     AlertId, BoardId, BoardSet, Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig,
     Session, SessionConfig, Time,
@@ -58,7 +59,7 @@ impl Fleet {
             let content = Content {
                 sent_at_s: NOW.wall_s,
                 order: Default::default(),
-                request_hash: Some(random.random::<u64>() >> 16),
+                request: Some(RequestIdentity::new(&random.random::<u64>().to_string())),
                 boards,
                 text,
             };
