@@ -3,7 +3,7 @@
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
-use super::duplicates::{find_duplicates, record_lineage, remove_evicted_requests};
+use super::duplicates::{find_duplicates, record_lineage};
 use super::names::learn_board_updates;
 use super::requests::index_requests;
 use super::staging::Staging;
@@ -55,7 +55,6 @@ pub fn finish_removal(staging: &mut Staging<impl Store>) -> Result<(), StoreErro
             Err(error) => return Err(error),
         }
     }
-    remove_evicted_requests(staging)?;
     staging.write_save_point()
 }
 
