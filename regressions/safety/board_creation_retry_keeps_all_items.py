@@ -1,4 +1,4 @@
-"""Expected: a board's creation that a restored tablet repeats returns the first id, and every write on it stays (A2, B1).
+"""Expected: a board's creation that a restored tablet repeats returns the first id, and all writes stay (A2, B1).
 Before the retry, the tablet has met nobody, or has passed the board's entries in a catch-up on its other board.
 """
 
