@@ -13,6 +13,7 @@ mod glibc_malloc;
 mod input;
 mod interchange;
 mod item_tables;
+mod log_writer;
 mod output;
 
 use std::io::{self, Write};

@@ -11,6 +11,7 @@ use ridgesync::{Node, NodeConfig, PeerConfig};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
+use crate::log_writer::LogWriter;
 use crate::output::print_line;
 
 #[derive(clap::Args)]
@@ -64,7 +65,7 @@ pub struct NodeArguments {
     /// After this many bytes a day on uplinks, download only what this device's own boards need; as in 20MB
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_UPLINK_QUOTA")]
     uplink_quota: Option<bytesize::ByteSize>,
-    /// How long archived history is kept for peers [default: 604800, which is 7 days]
+    /// How long deleted values are kept, and the active boards' history at least [default: 604800, which is 7 days]
     #[arg(long, value_name = "SECONDS", env = "RIDGESYNC_RETENTION_S")]
     retention_s: Option<u64>,
     /// Added to the system clock, to correct it or to test a wrong one
@@ -82,10 +83,11 @@ pub struct NodeArguments {
 }
 
 pub fn run_node(arguments: NodeArguments) -> Result<()> {
-    let format =
-        tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
-    // Reporting a failed write to standard error would panic when its reader has gone.
-    tracing_subscriber::registry().with(format.log_internal_errors(false)).with(arguments.log).init();
+    let writer = LogWriter::start().context("cannot start the log's thread")?;
+    let format = tracing_subscriber::fmt::layer()
+        .with_writer(move || writer.clone())
+        .with_ansi(io::stderr().is_terminal());
+    tracing_subscriber::registry().with(format).with(arguments.log).init();
 
     let mut config = NodeConfig::new(arguments.data_directory);
     config.listen_address = arguments.listen;

@@ -18,6 +18,7 @@ use crate::{Error, Node, schemas};
 
 /// How to remove an attachment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct RemovalQuery {
     /// Also removes one that may be the only copy.

@@ -24,6 +24,7 @@ use ureq::{Agent, AsSendBody, Body, BodyReader};
 
 pub use self::attachments::AttachmentResponse;
 use super::ADDRESS_FILE_NAME;
+use super::directory_id::{DIRECTORY_HEADER_NAME, read_directory_id};
 use super::resolver::AddressResolver;
 use super::types::*;
 use crate::history::{DeviceChanges, DeviceChangesQuery, ItemHistory, ItemHistoryQuery};
@@ -89,6 +90,8 @@ pub struct Client {
     address: String,
     token: String,
     timeout: Option<Duration>,
+    /// Identifies the data directory that has named the node.
+    directory_id: Option<String>,
 }
 
 impl Client {
@@ -105,16 +108,16 @@ impl Client {
             .max_idle_connections_per_host(MAX_IDLE_CONNECTION_COUNT);
         let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
         let agent = Agent::with_parts(config.build(), DefaultConnector::new(), AddressResolver);
-        Self { agent, address, token: token.to_owned(), timeout: None }
+        Self { agent, address, token: token.to_owned(), timeout: None, directory_id: None }
     }
 
-    /// Creates a client of the node that runs on `data_directory`.
+    /// Creates a client of the node that runs on `data_directory`. If that is a copy of a running node's, each request fails.
     pub fn from_data_directory(data_directory: &Path) -> Result<Self> {
         let build_error = |message| ClientError::DataDirectory { path: data_directory.to_owned(), message };
         let token = read_api_token(data_directory).map_err(|error| build_error(error.to_string()))?;
         let address = fs::read_to_string(data_directory.join(ADDRESS_FILE_NAME))
             .map_err(|error| build_error(format!("{ADDRESS_FILE_NAME}: {error}")))?;
-        Ok(Self::new(address.trim(), &token))
+        Ok(Self { directory_id: read_directory_id(data_directory), ..Self::new(address.trim(), &token) })
     }
 
     /// Limits the duration of each request other than an event stream. By default there is no limit.
@@ -440,6 +443,8 @@ impl Client {
         let builder = (Request::builder().method(method).uri(format!("http://{}{path}", self.address)))
             .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
             .header(header::CONTENT_TYPE, "application/json");
+        let builder =
+            self.directory_id.iter().fold(builder, |builder, id| builder.header(DIRECTORY_HEADER_NAME, id));
         let builder = headers.iter().fold(builder, |builder, (name, value)| builder.header(*name, value));
         let request = builder.body(body).map_err(|error| {
             self.build_transport_error(io::Error::new(io::ErrorKind::InvalidInput, error))

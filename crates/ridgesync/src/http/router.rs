@@ -9,7 +9,9 @@ use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::directory_id::{check_directory_id, read_directory_id};
 use super::error::ApiError;
+use super::query_keys::{QueryKeys, check_query_keys};
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
@@ -59,9 +61,13 @@ pub(super) fn build_router(state: ApiState, token: &str) -> Router {
     let reject_method = async |method: Method, uri: Uri| {
         ApiError::new("method_not_allowed", format!("path {:?} does not accept method {method}", uri.path()))
     };
-    Router::from(build_endpoints())
+    let (endpoints, openapi) = build_endpoints().split_for_parts();
+    let directory_id = read_directory_id(state.node.data_directory());
+    endpoints
+        .route_layer(middleware::from_fn_with_state(Arc::new(QueryKeys::new(openapi)), check_query_keys))
         .fallback(reject_path)
         .method_not_allowed_fallback(reject_method)
+        .layer(middleware::from_fn_with_state(directory_id, check_directory_id))
         .layer(middleware::from_fn_with_state(Arc::from(token), access::check_access))
         .with_state(state)
         .merge(console::build_router().method_not_allowed_fallback(reject_method))
