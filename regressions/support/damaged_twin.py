@@ -251,7 +251,11 @@ def send_read(node, path, **parameters):
 
 
 def index_by_id(alerts):
-    """`is_archived` is false while that is unknown, so only a true one on the node must be true on its twin."""
+    """`is_archived` is false while that is unknown, so only a true one on the node must be true on its twin.
+
+    The acknowledgements of other devices' alerts return like received entries, so `read_boards` has them.
+    """
+    alerts = [alert | ({} if alert["is_own"] else {"acknowledged_by": None}) for alert in alerts]
     values = {f"{alert['id']}.{key}": value for alert in alerts for key, value in alert.items()}
     values = {key: value for key, value in values.items() if not (key.endswith("is_archived") and value)}
     return {"alerts": [alert["id"] for alert in alerts], **values}
@@ -277,6 +281,7 @@ def read_boards(node):
     return {
         "list": {board["id"]: (board["name"], board["state"], board["closed"]) for board in listed},
         "items": node.read_snapshot()["boards"],
+        "acknowledged_by": {alert_id: alert["acknowledged_by"] for alert_id, alert in list_alerts(node).items()},
         "conflicts": send_read(node, "/v1/conflicts")["conflicts"],
     }
 

@@ -12,6 +12,7 @@ use super::staging::Staging;
 use super::staging::author::Author;
 use super::tasks::closed_boards::update_closing;
 use super::tasks::gateway::drop_gateway_boards;
+use super::tasks::joins::select_held_back_boards;
 use super::{Replica, ReplicaConfig};
 use crate::causality::Walker;
 use crate::items::slice_item_ids;
@@ -96,7 +97,7 @@ impl<S: Store> Replica<S> {
 }
 
 /// No peer may have a board that this device created. It starts empty if no visible entry can touch it, and its
-/// entries are then applied again.
+/// entries are then applied again. One that would hide an own transaction stays joining, since a commit would follow that.
 fn restore_created_boards(staging: &mut Staging<impl Store>, copy: &RecoveryState) -> Result<(), StoreError> {
     let state = &staging.state;
     let created: BoardSet = copy.directory.iter().filter(|board| board.creator() == state.device()).collect();
@@ -106,6 +107,7 @@ fn restore_created_boards(staging: &mut Staging<impl Store>, copy: &RecoveryStat
         copy.new_boards.difference(state.directory().boards())
     };
     let boards = untouched.intersection(&copy.collect_stored_boards()).difference(state.active());
+    let boards = boards.difference(&select_held_back_boards(staging, &boards.intersection(&copy.members))?);
     restore_names(staging, copy, &created)?;
     if staging.state.role().is_archive() || boards.is_empty() {
         return Ok(());

@@ -24,8 +24,8 @@ const FULL_DISK_INTERVAL: Duration = Duration::from_secs(2);
 
 /// The local writes that share one flush.
 const MAX_GROUP_LENGTH: usize = 256;
-/// How often local writes are tried if each failure's cause could be removed.
-const MAX_ATTEMPT_COUNT: usize = 4;
+/// How often local writes and maintenances are tried if each failure's cause could be removed.
+pub(super) const MAX_ATTEMPT_COUNT: usize = 4;
 
 pub(super) struct EventLoop {
     storage: Storage,

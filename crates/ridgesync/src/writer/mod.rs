@@ -12,7 +12,7 @@ use ridgesync_core::{Delivery, DeviceId, ReplicaConfig, ReplicaError, SignedNoti
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
-use self::event_loop::EventLoop;
+use self::event_loop::{EventLoop, MAX_ATTEMPT_COUNT};
 pub(crate) use self::request::WriteContext;
 use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
 use crate::changes::Publisher;
@@ -110,8 +110,17 @@ impl Writer {
         let _ = self.requests.send(Request::Ingest(job));
     }
 
+    /// A maintenance that finds damage is repeated after the recovery from it.
     pub(crate) async fn maintain(&self, is_compaction: bool) -> Result<()> {
-        self.call(|reply| Request::Maintain(MaintenanceRequest { is_compaction, reply: Some(reply) })).await
+        let maintain =
+            || self.call(|reply| Request::Maintain(MaintenanceRequest { is_compaction, reply: Some(reply) }));
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            match maintain().await {
+                Err(Error::Store(StoreError::Damaged(_) | StoreError::DamagedEntries(_))) => {}
+                result => return result,
+            }
+        }
+        maintain().await
     }
 
     pub(crate) fn schedule_maintenance(&self) {

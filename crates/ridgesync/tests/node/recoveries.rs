@@ -77,7 +77,7 @@ async fn a_store_that_is_removed_under_a_node_is_rebuilt_with_its_boards_and_log
     commit_increments(&author, board, 5, 10).await;
     sync_nodes(&node, &author).await;
     fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
-    wait_until("the store is rebuilt", async || node.maintain().await.is_ok()).await;
+    node.maintain().await.unwrap();
     assert_eq!(
         (read_count(&node, board), node.get_status().await.unwrap().totals.damage_count),
         (Some(5), 1)

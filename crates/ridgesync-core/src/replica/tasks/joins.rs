@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::visible_cut::CutExtension;
+use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::replica::staging::Staging;
 use crate::state::{BoardSource, JoinRequest, KnownCut, RelayEvent, RemoteEvent, State, VisibilityEvent};
@@ -143,7 +144,25 @@ fn learn_snapshot_cut(staging: &mut Staging<impl Store>) -> Result<bool, StoreEr
 fn join_created_boards(staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
     let named = find_boards_to_join_from_log(&staging.state).intersection(staging.state.directory().boards());
     let named = named.difference(staging.state.snapshots().get_staged_boards());
-    join_from_log(staging, &named.iter().filter(|board| board.creator() == staging.state.device()).collect())
+    let created: BoardSet = named.iter().filter(|board| board.creator() == staging.state.device()).collect();
+    join_from_log(staging, &created.difference(&select_held_back_boards(staging, &created)?))
+}
+
+/// Those of `boards` that have a recovered own transaction whose causal past the log lacks. A commit there would follow that
+/// transaction, and be shown without it.
+pub fn select_held_back_boards(
+    staging: &Staging<impl Store>,
+    boards: &BoardSet,
+) -> Result<BoardSet, StoreError> {
+    let (state, mut touched) = (&staging.state, Vec::new());
+    let waiting = state.visibility().recovered_transactions().difference(state.visible());
+    if !boards.is_empty() && !waiting.is_empty() {
+        let cut = Walker::default().walk(&staging.store, state.visible(), state.whole(), u64::MAX)?;
+        staging.store.scan_dots(&waiting.difference(&cut), &mut |entry| {
+            touched.extend(entry.slices().map(|(board, _)| board))
+        })?;
+    }
+    Ok(boards.intersection(&touched.into_iter().collect()))
 }
 
 /// The same after a meeting that has brought no usable snapshot, for each board on which the log can show an entry or whose creator
