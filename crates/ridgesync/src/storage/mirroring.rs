@@ -93,10 +93,6 @@ pub(super) fn confirm_mirror(
     view: &View,
     board_mirror: &mut BoardMirror,
 ) -> Result<(), StoreError> {
-    if is_mirroring_log(view) {
-        store.borrow_mirror().mark_incomplete();
-        complete_mirror(store, view, board_mirror)?;
-    }
     let has_failed = || !store.is_in_memory() && store.borrow_mirror().has_failed_append();
     match has_failed() && (complete_mirror(store, view, board_mirror).is_err() || has_failed()) {
         true => Err(StoreError::OutcomeUnknown("cannot write the second copy to the mirror".into())),
@@ -113,7 +109,6 @@ pub(super) fn trim_mirror(
     board_mirror: &mut BoardMirror,
 ) -> Result<(), StoreError> {
     if store.borrow_mirror().appended_length <= TRIM_LENGTH
-        || is_mirroring_log(view)
         || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
         || !view.find_unarchived_own_dots().is_subset(archived)
     {
@@ -141,14 +136,8 @@ pub(super) fn trim_mirror(
 fn find_required_dots(store: &DiskStore, view: &View, board_mirror: &mut BoardMirror) -> DotSet {
     match board_mirror.sync_visible_cut(store) {
         Some(cut) => view.find_own_dots_to_mirror(&cut),
-        None if is_mirroring_log(view) => view.find_unarchived_own_dots().union(view.visible_cut()),
         None => view.find_unarchived_own_dots(),
     }
-}
-
-/// An experiment: before an archive acknowledges a write, its mirror gets the whole causal past of that.
-fn is_mirroring_log(view: &View) -> bool {
-    view.is_archive() && std::env::var_os("RIDGESYNC_MIRROR_LOG").is_some()
 }
 
 /// The records that `mirror` lacks, with those of the own entries `required`.
