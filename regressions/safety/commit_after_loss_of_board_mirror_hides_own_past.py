@@ -1,5 +1,5 @@
-"""Expected: a device shows a commit only with its own earlier transactions on that board (G1, B4). After the loss of its
-database and its board mirror, 0.6.0 holds back a commit whose past it lacks, and shows the next one without it. The
+"""Expected: a device shows a commit only with its own earlier transactions on that board (G1, B4). After the loss of
+its database and board mirror, 0.6.0 holds back a commit whose past it lacks, and shows the next one without it. The
 board must be writable again after meetings, also if no other device has it. The control keeps the board mirror.
 """
 

@@ -16,14 +16,15 @@ use crate::files::{
     check_empty_directory, create_private_directory, is_temporary_file, open_private_file, replace_file,
     sync_directory, sync_parent_directory,
 };
-use crate::identity::IDENTITY_FILE_NAME;
+use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::{DeviceInfo, DiskStore, Error, Result, attachments, read_device_info};
 
 /// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
-const OMITTED_PREFIXES: [&str; 8] = [
+const OMITTED_PREFIXES: [&str; 9] = [
     "api-address",
     "board-mirror",
     "history-index",
+    "identity.pem.copy",
     "lineage",
     "lock",
     "lost+found",
@@ -120,7 +121,7 @@ fn copy_data_directory(
     }
     verify_attachments(source, target)?;
     let identity_path = target.join(IDENTITY_FILE_NAME);
-    let identity = fs::read(source.join(IDENTITY_FILE_NAME)).map_err(Error::for_path("read", source))?;
+    let identity = Identity::read_file(source)?.1;
     sync_directory(&target.join(store_directory))
         .and_then(|()| sync_directory(target))
         .and_then(|()| replace_file(&identity_path, &identity))

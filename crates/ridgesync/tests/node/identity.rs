@@ -145,6 +145,11 @@ async fn a_start_restores_a_damaged_identity_from_its_copy() {
     let index = "-----BEGIN PRIVATE KEY-----\n".len() + 40;
     let mut wrong_key = intact.clone();
     wrong_key[index] = if intact[index] == b'A' { b'B' } else { b'A' };
+    fs::write(&path, &wrong_key).unwrap();
+    ridgesync::create_backup(&directory, &fleet.get_path("backup"), |_, _| ()).unwrap();
+    assert_eq!(fs::read(fleet.get_path("backup/identity.pem")).unwrap(), intact);
+    // It would let a node start on an interrupted backup.
+    assert!(!fleet.get_path("backup/identity.pem.copy").exists());
     for damaged in [Some(&wrong_key[..]), Some(&intact[..intact.len() / 2]), None] {
         damaged.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
         ridgesync::Node::start(config.clone()).await.unwrap().shutdown().await.unwrap();

@@ -148,7 +148,11 @@ impl StoreWriter {
                 let pair_summary = pairs::PairSummary::load(&connection, pair_digest)?;
                 // A killed process can have written a commit without syncing it.
                 let log_path = directory.join(LOG_FILE_NAME);
-                sync_log(&log_path).map_err(Error::for_path("sync", &log_path))?;
+                // The counter follows each sync. If it has the last commit, a sync that lacks space must not prevent reads.
+                let is_synced = recorded_commit_count == recent.get_commit_count();
+                sync_log(&log_path)
+                    .or_else(|error| if is_synced && is_space_error(&error) { Ok(()) } else { Err(error) })
+                    .map_err(Error::for_path("sync", &log_path))?;
                 Contents { recent, pair_summary }
             }
             Some(found) => {
