@@ -23,6 +23,11 @@ The options in bold are built. A verdict without a number or a test is by reason
 | | **Try it from an undo point, and keep it only if a rebase or a join results** | A file that does not fit changes no board. |
 | The reader's own entries in a file | Deliver them as recovered | Failed the model test, see below. |
 | | **Deliver them as a peer's** | Passes. |
+| Entries that a restored device has lost | A third field of the reply's options | Only a reply would have them, but a camp's next file is no reply, and a gateway would not pass the need on. |
+| | The importer infers all that an archive lacks | An old file would make relays carry all entries since. |
+| | **Refill requests in the header, which the importer records** | Relays already spread and answer those. Only a tablet's own entries are inferred, so that its first reply has them. |
+| An active board that a gateway's reply lacks | Refuse the reply | Every visitor during the trip made it useless. |
+| | **Leave the board, and ask for it in the next file** | The visitor waits for one more round trip. |
 | The HTTP API | A path on the node's disk | It would let every API client read and write the node's files, and would not work from a browser. |
 | | **The file as the body** | The command line, the bindings and the console share it. |
 | Encryption | The `age` format | A second cryptographic stack beside `ring`. |

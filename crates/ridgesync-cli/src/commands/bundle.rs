@@ -140,7 +140,7 @@ fn format_report(report: &BundleReport) -> Vec<String> {
     }
     if let count @ 1.. = report.held_back_count {
         lines.push(format!(
-            "Held back until earlier ones arrive: {}. A file with all of this device's boards can bring those.",
+            "Held back until earlier ones arrive: {}. This device's next file asks for those.",
             format_count(count, "transaction")
         ));
     }

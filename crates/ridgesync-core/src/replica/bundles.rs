@@ -1,15 +1,19 @@
 //! Applies the snapshots of a bundle. No request has preceded them, so they may fit neither the boards nor the log. Those that do not
 //! are discarded, and leave the device as it was.
 
+use std::collections::BTreeMap;
+
 use super::staging::Staging;
+use super::tasks::gateway::leave_gateway_boards;
 use super::tasks::replacement::{plan_rebase, replace_boards};
 use super::tasks::snapshots::stage_snapshots;
 use crate::state::{
-    FreshnessEvent, KnownCut, Piece, RemoteEvent, ReplacementEvent, SnapshotCut, SnapshotEvent,
+    FreshnessEvent, KnownCut, LogEvent, Piece, RemoteEvent, ReplacementEvent, SnapshotCut, SnapshotEvent,
     StagingOptions,
 };
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, DeviceId};
+use crate::types::board_set::Scope;
+use crate::{BoardId, BoardSet, DeviceId, DotSet};
 
 /// Complete snapshots at one cut.
 struct Snapshots {
@@ -65,17 +69,45 @@ fn rebase_active_boards(staging: &mut Staging<impl Store>, snapshots: &Snapshots
     if active.is_empty() || (archived.is_subset(state.visible()) && !state.needs_rebase()) {
         return Ok(());
     }
+    let absent = active.difference(&snapshots.pieces.iter().map(|(board, _)| *board).collect());
+    cover_exclusive_boards(staging, &absent, &archived)?;
     let (undo_point, staged) =
-        (staging.create_undo_point(), active.intersection(state.snapshots().get_staged_boards()));
+        (staging.create_undo_point(), active.intersection(staging.state.snapshots().get_staged_boards()));
     staging.record(ReplacementEvent::FoundStale(archived))?;
     staging.record(SnapshotEvent::Dropped { staged, retained: BoardSet::default() })?;
     snapshots.stage_boards(staging, &active)?;
+    // Visitors add boards to a gateway while its file travels. As at a meeting with an archive, it joins those again on their own.
+    let needs = staging.state.snapshot_needs();
+    let blocking = needs.find_boards_to_replace(&needs.find_rebase_cut()).intersection(&absent);
+    if !blocking.is_empty() && !snapshots.options.is_from_holder {
+        leave_gateway_boards(staging, blocking)?;
+    }
     if plan_rebase(&staging.state).is_none() {
         staging.undo_events(undo_point);
         return Ok(());
     }
     // Another delivery could otherwise move the visible cut first.
     while plan_rebase(&staging.state).is_some() && replace_boards(staging)? {}
+    Ok(())
+}
+
+/// On those of `boards` that only their creator has written on, covers the entries of all other devices among `dots`.
+fn cover_exclusive_boards(
+    staging: &mut Staging<impl Store>,
+    boards: &BoardSet,
+    dots: &DotSet,
+) -> Result<(), StoreError> {
+    let (state, mut by_creator) = (&staging.state, BTreeMap::<DeviceId, Vec<BoardId>>::new());
+    let known = state.remote().foreign_writes();
+    let dots = dots.intersection(&known.dots).difference(state.whole());
+    let uncovered = state.log().coverage().find_uncovered_boards(&boards.difference(&known.boards), &dots);
+    uncovered.iter().for_each(|board| by_creator.entry(board.creator()).or_default().push(board));
+    for (creator, boards) in by_creator {
+        let foreign = dots.filter_devices(|device| device != creator);
+        if !foreign.is_empty() {
+            staging.record(LogEvent::Covered(Scope::Only(boards.into_iter().collect()), foreign))?;
+        }
+    }
     Ok(())
 }
 

@@ -165,7 +165,6 @@ fn ingest_delivery(
             staging.record(FreshnessEvent::ArchiveHopCountLearned(hop_count))
         }
         Delivery::JoinRequest(request) => learn_request(staging, request, wall_s),
-        Delivery::RefillRequest(_, _) if state.role().is_archive() => Ok(()),
         Delivery::RefillRequest(archive, request) => {
             staging.record(RelayEvent::RefillRequested(archive, request))?;
             recount_undelivered_bytes(staging)

@@ -28,6 +28,16 @@ impl Fleet {
         self.import_bundle(receiver, &bundle)
     }
 
+    fn count_exported_entries(&self, device: usize) -> u64 {
+        let replica = &self.replicas[device];
+        replica
+            .view()
+            .export_bundle(replica.store(), &BoardSet::default(), self.now)
+            .unwrap()
+            .1
+            .transaction_count
+    }
+
     /// An addition of `author` that has reached the archive 0.
     fn add_archived(&mut self, author: usize, boards: &str) {
         self.add(author, boards);
@@ -228,4 +238,113 @@ fn a_tablet_requests_and_carries_the_snapshot_of_a_crew_mates_join() {
     fleet.carry_bundle(0, "ab", 1);
     fleet.run_meeting(spare, 1, true);
     assert_eq!(fleet.get_count(spare, 'b'), Some(1));
+}
+
+#[test]
+fn the_first_reply_returns_the_archived_entries_of_a_restored_tablet() {
+    let mut fleet = Fleet::new(&["*", "a"]);
+    let backup: MemoryStore = fleet.replicas[1].store().clone();
+    fleet.add_archived(1, "a");
+    fleet.replicas[1] = fleet.open_replica(1, false, backup);
+    for expected_count in [1, 0] {
+        fleet.carry_bundle(1, "", 0);
+        assert_eq!(fleet.count_exported_entries(0), expected_count);
+        assert_eq!(fleet.carry_bundle(0, "a", 1).stored_count, expected_count);
+    }
+}
+
+#[test]
+fn the_bundles_of_a_relay_return_the_entries_of_a_restored_tablet() {
+    for replica_set in ["a", ""] {
+        let mut fleet = Fleet::new(&["*", "a", replica_set]);
+        fleet.meet_all();
+        let backup: MemoryStore = fleet.replicas[1].store().clone();
+        fleet.add_archived(1, "a");
+        fleet.replicas[1] = fleet.open_replica(1, false, backup);
+        for _ in 0..2 {
+            fleet.carry_bundle(2, "", 0);
+            fleet.carry_bundle(0, "a", 2);
+            (0..2).for_each(|_| _ = fleet.run_meeting(1, 2, true));
+        }
+        fleet.carry_bundle(1, "", 0);
+        assert_eq!(fleet.carry_bundle(0, "", 1).stored_count, 0, "relay with boards {replica_set:?}");
+    }
+}
+
+#[test]
+fn bundles_refill_a_restored_archive_from_an_author_or_its_relay() {
+    for camp in [1, 2] {
+        let mut fleet = Fleet::new(&["*", "a", "b"]);
+        let backup: MemoryStore = fleet.replicas[0].store().clone();
+        fleet.add_archived(1, "a");
+        fleet.replicas[0] = fleet.open_replica(0, true, backup);
+        fleet.add(1, "a");
+        for _ in 0..3 {
+            (0..2).for_each(|_| _ = fleet.run_meeting(1, 2, true));
+            fleet.carry_bundle(camp, "", 0);
+            fleet.carry_bundle(0, "ab", camp);
+        }
+        assert_eq!(
+            (fleet.get_count(0, 'a'), fleet.count_exported_entries(camp)),
+            (Some(2), 0),
+            "camp {camp}"
+        );
+    }
+}
+
+#[test]
+fn bundles_refill_one_archive_from_another() {
+    let mut fleet = Fleet::new(&["*", "*", "a"]);
+    fleet.add_archived(2, "a");
+    for _ in 0..2 {
+        fleet.carry_bundle(0, "", 1);
+        fleet.carry_bundle(1, "", 0);
+    }
+    assert_eq!((fleet.get_count(1, 'a'), fleet.count_exported_entries(0)), (Some(1), 0));
+}
+
+#[test]
+fn bundles_confirm_the_second_copy_of_an_archives_entry_and_renew_it_after_a_restore() {
+    let mut fleet = Fleet::new(&["*", "a", "b"]);
+    let backup: MemoryStore = fleet.replicas[1].store().clone();
+    let dot = fleet.add(0, "b");
+    fleet.carry_bundle(0, "", 1);
+    fleet.carry_bundle(1, "", 0);
+    assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Archived));
+    fleet.replicas[1] = fleet.open_replica(1, false, backup);
+    fleet.set_relay_budget(1, 0);
+    fleet.pass_day();
+    fleet.carry_bundle(1, "", 0);
+    assert_eq!(fleet.carry_bundle(0, "a", 1).refused_count, 0);
+    fleet.carry_bundle(1, "", 0);
+    assert_eq!(fleet.count_exported_entries(0), 0);
+}
+
+#[test]
+fn only_another_devices_bundle_confirms_the_name_of_a_board() {
+    let mut fleet = Fleet::new(&["*"]);
+    let creator = fleet.add_device("n");
+    fleet.carry_bundle(creator, "", creator);
+    fleet.carry_bundle(creator, "", 0);
+    assert_eq!(fleet.get_status(creator).unshared_board_count, 1);
+    fleet.carry_bundle(0, "", creator);
+    assert_eq!(fleet.get_status(creator).unshared_board_count, 0);
+}
+
+#[test]
+fn a_bundle_may_lack_a_board_only_while_no_other_device_has_written_on_it() {
+    let mut fleet = Fleet::new(&["*", "a", "ab"]);
+    let creator = fleet.add_device("an");
+    fleet.run_meeting(creator, 0, false);
+    fleet.restart(creator);
+    fleet.add(creator, "n");
+    fleet.add_archived(1, "a");
+    assert_eq!(fleet.carry_bundle(0, "a", creator).updated_boards, fleet.select_boards("a"));
+    assert_eq!(fleet.get_counts(creator, "an"), [Some(1), Some(1)]);
+
+    fleet.change_replica_set(1, "n", "");
+    fleet.run_meeting(1, 0, false);
+    fleet.add_archived(1, "an");
+    assert_eq!(fleet.carry_bundle(0, "a", creator).missing_boards, fleet.select_boards("n"));
+    assert_eq!(fleet.get_counts(creator, "an"), [Some(1), Some(1)]);
 }

@@ -49,12 +49,14 @@ pub fn update_gateway_boards(staging: &mut Staging<impl Store>, now: Time) -> Re
 
 /// Ends the role, before the device gets a board of its own.
 pub fn drop_gateway_boards(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    leave_gateway_boards(staging, staging.state.hidden().clone())
+}
+
+/// On a gateway, removes the boards `leave`. It joins those again that its neighbors still need.
+pub fn leave_gateway_boards(staging: &mut Staging<impl Store>, leave: BoardSet) -> Result<(), StoreError> {
     if staging.state.role().is_gateway() {
         staging.invalidations.mark_cached_boards();
-        staging.record(ReplicaSetEvent::GatewayBoardsChanged {
-            join: BoardSet::default(),
-            leave: staging.state.hidden().clone(),
-        })?;
+        staging.record(ReplicaSetEvent::GatewayBoardsChanged { join: BoardSet::default(), leave })?;
     }
     Ok(())
 }

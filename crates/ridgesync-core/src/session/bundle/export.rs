@@ -2,9 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::custody::CustodyHeader;
 use super::format::{Header, MAX_BUNDLE_LENGTH, Record, SnapshotHeader, encode_set};
 use crate::alerts::BatchBuilder;
 use crate::codec::{PieceSplitter, SlotPosition, encode_bulk, encode_bulk_piece};
+use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::stamp_bounds::{BoundedCut, StampBounds};
 use crate::session::bounds::collect_bounds;
 use crate::session::hub::Hub;
@@ -21,7 +23,7 @@ const RECORD_LENGTH: usize = 256 << 10;
 /// What a bundle has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BundleContents {
-    /// The entries that its source did not know to be archived.
+    /// The entries that its source did not know to be archived, or knew another device to have lost.
     pub transaction_count: u64,
     /// The boards of which it has a snapshot.
     pub board_count: u64,
@@ -82,7 +84,7 @@ impl View {
         state.active().difference(&unusable).iter().filter(is_exact).collect()
     }
 
-    /// A bundle with the notices, the alerts, the labels, the unarchived entries, and snapshots of `boards`.
+    /// A bundle with the notices, the alerts, the labels, the unarchived and the requested entries, and snapshots of `boards`.
     pub fn export_bundle(
         &self,
         store: &dyn StoreReader,
@@ -108,8 +110,16 @@ impl View {
                 writer.write_record(Record::Labels(&bytes));
             }
         }
-        let transaction_count = writer.write_entries(store, &state.whole().difference(state.archived()))?;
+        let unarchived = state.whole().difference(state.archived());
+        let mut transaction_count = writer.write_entries(store, &unarchived, MAX_BUNDLE_LENGTH)?;
         writer.write_slots(state, boards);
+        // A refill takes half of the remaining room, so that it never makes an export fail. The next request names the rest.
+        let requested = state.relay().neighborhood().collect_refill_dots(state.device());
+        let refill = requested.intersection(state.whole()).difference(&unarchived);
+        if writer.get_length() + 2 * MAX_ENTRY_LENGTH < MAX_BUNDLE_LENGTH {
+            let max_length = writer.get_length().midpoint(MAX_BUNDLE_LENGTH - 2 * MAX_ENTRY_LENGTH);
+            transaction_count += writer.write_entries(store, &refill, max_length)?;
+        }
         writer.write_record(Record::End);
         if writer.is_too_long() {
             return Err(BundleError::TooLong);
@@ -129,8 +139,12 @@ struct BundleWriter {
 }
 
 impl BundleWriter {
+    fn get_length(&self) -> usize {
+        self.output.len().max(self.plain_length)
+    }
+
     fn is_too_long(&self) -> bool {
-        self.output.len().max(self.plain_length) > MAX_BUNDLE_LENGTH
+        self.get_length() > MAX_BUNDLE_LENGTH
     }
 
     fn write_record(&mut self, record: Record<'_>) {
@@ -157,12 +171,17 @@ impl BundleWriter {
         alert_count
     }
 
-    /// Returns the number of entries.
-    fn write_entries(&mut self, store: &dyn StoreReader, dots: &DotSet) -> Result<u64, StoreError> {
+    /// Stops once the bundle exceeds `max_length`. Returns the number of entries.
+    fn write_entries(
+        &mut self,
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        max_length: usize,
+    ) -> Result<u64, StoreError> {
         let (mut entries, mut start_length, mut entry_count) = (Vec::new(), self.plain_length, 0);
         store.scan_dots(dots, &mut |entry| {
             // An entry that has been archived since the view may be trimmed by now.
-            if !entry.is_whole() || self.is_too_long() {
+            if !entry.is_whole() || self.get_length() > max_length {
                 return;
             }
             entries.push(entry.to_entry());
@@ -220,6 +239,10 @@ fn create_header(
             dependencies: encode_heads(&snapshot_cut.dependencies, &snapshot_cut.cut),
             heads: boards.iter().map(describe_board).collect(),
             is_from_holder: state.role().is_tablet(),
+            foreign_writes: (
+                encode_set(&state.find_classified_dots(), &archived),
+                encode_set(&state.remote().foreign_writes().boards, &BoardSet::default()),
+            ),
         }
     };
     Ok(Header {
@@ -231,6 +254,7 @@ fn create_header(
         archive_time: state.find_archive_time(&archived, store, now.wall_s)?,
         bounds: (StampBounds::default().compute_change(&bounds), encode_set(&bounded, &archived)),
         needed_boards: encode_set(&collect_needed_boards(state), &BoardSet::default()),
+        custody: CustodyHeader::new(state),
         snapshots: (!boards.is_empty()).then(describe_snapshots),
     })
 }

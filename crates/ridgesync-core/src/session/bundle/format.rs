@@ -4,6 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::custody::CustodyHeader;
 use crate::items::stamp_bounds::BoundsChange;
 use crate::session::sets::{Encoding, WireSet};
 use crate::state::ArchiveTime;
@@ -14,7 +15,7 @@ use crate::{BoardId, DecodeError, DeviceId, SignedNotice, Stamp};
 /// The most bytes of a bundle, and of its entries and slots before compression. An import holds them in memory.
 pub const MAX_BUNDLE_LENGTH: usize = 512 << 20;
 
-/// Records come in the order of the variants.
+/// `Header` is the first record, and `End` the last.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Record<'a> {
     Header(Box<Header>),
@@ -44,6 +45,7 @@ pub(super) struct Header {
     pub bounds: (BoundsChange, Vec<u8>),
     /// The boards whose snapshots the source takes.
     pub needed_boards: Vec<u8>,
+    pub custody: CustodyHeader,
     pub snapshots: Option<SnapshotHeader>,
 }
 
@@ -58,6 +60,8 @@ pub(super) struct SnapshotHeader {
     pub heads: Vec<(BoardId, Vec<u8>)>,
     /// See [`crate::state::StagingOptions::is_from_holder`].
     pub is_from_holder: bool,
+    /// The fields of a [`crate::state::ForeignWrites`]. The dots are against [`Header::archived`].
+    pub foreign_writes: (Vec<u8>, Vec<u8>),
 }
 
 impl<'a> Record<'a> {

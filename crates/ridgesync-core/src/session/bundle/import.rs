@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
+use super::custody::CustodyImport;
 use super::export::{BundleContents, collect_needed_boards};
 use super::format::{Header, MAX_BUNDLE_LENGTH, Record, SnapshotHeader, decode_set};
 use crate::alerts::{AlertBatch, AlertDelivery, RecordKey};
@@ -13,7 +14,7 @@ use crate::session::codec::{EntryCodec, WireCodec};
 use crate::session::frames::check_whole;
 use crate::session::names::decode_labels;
 use crate::session::sets::decode_heads;
-use crate::state::{Piece, SnapshotCut, StagingOptions, State};
+use crate::state::{ForeignWrites, Piece, SnapshotCut, StagingOptions, State};
 use crate::varint::Reader;
 use crate::{BoardId, BoardSet, Cut, DecodeError, Delivery, DeviceId, Dot, DotSet, Entry, Time, View};
 
@@ -100,7 +101,12 @@ impl BundleImport {
                     if !knows_write_offs(&header, state) {
                         labels.iter_mut().for_each(|(_, label)| label.remove_unproven_parts());
                     }
+                    let named = labels.iter().map(|(board, _)| *board).collect();
+                    let shared = state.directory().unshared_boards().intersection(&named);
                     import.deliveries.push(Delivery::Labels(labels));
+                    if header.source != state.device() && !shared.is_empty() {
+                        import.deliveries.push(Delivery::PeerNames(shared));
+                    }
                 }
                 (Record::Entries(bytes), _) => {
                     let batch = check_whole(WireCodec.decode_bulk(bytes)?)?;
@@ -114,8 +120,10 @@ impl BundleImport {
             DecodeError::check_limit("the decoded length of a bundle", plain_length, MAX_BUNDLE_LENGTH)?;
         }
         import.add_archived_cut(&header, archived, now)?;
+        let CustodyImport { deliveries, requested_dots } = CustodyImport::decode(&header, state)?;
+        import.deliveries.extend(deliveries);
         let used = snapshots.as_ref().filter(|snapshots| !snapshots.pieces.is_empty());
-        import.add_entries(entries, used.map(|snapshots| &snapshots.snapshot_cut.cut));
+        import.add_entries(entries, &requested_dots, used.map(|snapshots| &snapshots.snapshot_cut.cut));
         snapshots.into_iter().for_each(|snapshots| import.add_snapshots(snapshots));
         Ok(import)
     }
@@ -181,31 +189,35 @@ impl BundleImport {
     }
 
     /// `snapshot_cut` is that of the snapshots, if the device needs any.
-    fn add_entries(&mut self, mut entries: Vec<Entry>, snapshot_cut: Option<&Cut>) {
+    fn add_entries(&mut self, mut entries: Vec<Entry>, requested_dots: &DotSet, snapshot_cut: Option<&Cut>) {
         let state = &*self.view.0;
         self.contents.transaction_count = entries.len() as u64;
         // A tablet has no use for the history that it shows, and may have dropped it for its expired values.
         let shown = if state.role().is_archive() { Cut::new() } else { state.find_evictable() };
-        let known = shown.difference(&state.select_lasting_dots(&shown)).union(state.whole());
+        let known =
+            shown.difference(&state.select_lasting_dots(&shown).union(requested_dots)).union(state.whole());
+        if self.is_archive && !state.role().is_archive() {
+            let dots: DotSet = entries.iter().map(|entry| entry.dot).collect();
+            self.deliveries.push(Delivery::Pinned(dots.select_device(self.source)));
+        }
         entries.retain(|entry| !known.contains(entry.dot));
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         self.new_dots = entries.iter().map(|entry| entry.dot).collect();
-        if self.is_archive && !state.role().is_archive() {
-            self.deliveries.push(Delivery::Pinned(self.new_dots.select_device(self.source)));
-        }
         let mut needed = select_needed_dots(&entries, state);
         snapshot_cut.into_iter().for_each(|cut| needed = needed.union(cut));
         let (needed, relayed) = entries.into_iter().partition(|entry| needed.contains(entry.dot));
         self.deliveries.extend([Delivery::NeededEntries(needed), Delivery::Entries(relayed)]);
     }
 
-    fn add_snapshots(&mut self, Snapshots { snapshot_cut, boards, pieces, options }: Snapshots) {
+    fn add_snapshots(&mut self, snapshots: Snapshots) {
+        let Snapshots { snapshot_cut, boards, pieces, options, foreign_writes } = snapshots;
         (self.contents.board_count, self.boards) = (boards.len() as u64, boards);
         self.snapshot_cut = snapshot_cut.cut.clone();
         let (active, joining) = (self.view.0.active(), self.view.0.joining());
         let own = pieces.iter().filter(|(board, _)| active.contains(**board) || joining.contains(**board));
         self.heads = own.map(|(board, piece)| (*board, piece.heads.clone())).collect();
         if !pieces.is_empty() {
+            self.deliveries.push(Delivery::ForeignWrites(foreign_writes));
             self.deliveries.push(Delivery::BundleSnapshots(
                 snapshot_cut,
                 pieces.into_iter().collect(),
@@ -222,6 +234,7 @@ struct Snapshots {
     /// Those that the device needs. An archive gets its boards only from entries.
     pieces: BTreeMap<BoardId, Piece>,
     options: StagingOptions,
+    foreign_writes: ForeignWrites,
 }
 
 impl Snapshots {
@@ -248,6 +261,10 @@ impl Snapshots {
             boards: header.heads.iter().map(|(board, _)| *board).collect(),
             pieces,
             options,
+            foreign_writes: ForeignWrites {
+                dots: decode_set(&header.foreign_writes.0, archived)?,
+                boards: decode_set(&header.foreign_writes.1, &BoardSet::default())?,
+            },
         })
     }
 

@@ -3,6 +3,7 @@
 //! A bundle has one source and one cut. It uses no dictionary and skips nothing, so it is safe on any device, at any time and any
 //! number of times. It has no signature or checksum: its carrier must authenticate the source, as a session's link does.
 
+mod custody;
 mod export;
 mod format;
 mod import;
