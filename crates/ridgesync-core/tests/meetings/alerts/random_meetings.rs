@@ -137,6 +137,12 @@ impl Execution {
     fn update_model(&mut self, device: usize) {
         let (fleet, model, case) = (&self.network.fleet, &mut self.models[device], &self.case);
         let (view, listed) = (fleet.replicas[device].view(), fleet.list_alerts(device));
+        // After a restore or an eviction, the device's own acknowledgement can arrive after its alert.
+        let is_unseen = |alert: &&AlertInfo| {
+            let was_acknowledged = model.followed.get(&alert.id).is_some_and(|alert| alert.is_acknowledged);
+            view.is_archive() || !(alert.is_own || was_acknowledged)
+        };
+        let unseen_count = listed.iter().filter(is_unseen).count();
         for alert in view.list_changed_alerts(&mut model.cursor) {
             match alert.is_removed {
                 true => assert!(model.followed.remove(&alert.id).is_some(), "{case}"),
@@ -150,8 +156,7 @@ impl Execution {
 
         // An eviction leaves 15/16 of the limit. It takes an unacknowledged alert only if that many such alerts remain.
         let min_count = fleet.tuning.max_alert_count * 15 / 16 * if view.is_archive() { 16 } else { 1 };
-        let has_no_room =
-            if view.is_archive() { listed.len() } else { view.find_alerts(true, 0).1 } >= min_count;
+        let has_no_room = unseen_count >= min_count;
         let unlisted_ack_count = view.count_unarchived_acknowledgements() as usize;
         for (id, boards) in self.sent.iter().filter(|_| listed.len() + unlisted_ack_count >= min_count) {
             let is_own = id.sender().0 as usize == device;
