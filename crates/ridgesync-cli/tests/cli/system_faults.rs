@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use ridgesync::core::BoardId;
 use ridgesync::core::items::Operation;
+use ridgesync::history::ItemHistoryQuery;
 use ridgesync::http::client::{Client, ClientError};
 use ridgesync_fleet::run::NodeCommand;
 
@@ -110,13 +111,18 @@ fn failed_reads_at_the_start_keep_the_boards() {
 #[test]
 fn failed_reads_of_a_running_node_keep_the_boards() {
     let tablet = FaultyTablet::start("");
+    // No cache has the pages of so long an entry.
+    tablet.commit_draw(200_000, None).unwrap();
+    let query = ItemHistoryQuery { id: "hose".into(), ..ItemHistoryQuery::default() };
+    let read_history = || tablet.connect_client().read_item_history(tablet.board, &query);
     tablet.set_fault("read", 1000);
-    assert_eq!(tablet.connect_client().get_status().unwrap_err().code(), Some("storage_failed"));
+    assert_eq!(read_history().unwrap_err().code(), Some("storage_failed"));
     tablet.set_fault("read", 1);
+    read_history().unwrap();
     assert_eq!(tablet.connect_client().get_status().unwrap().totals.damage_count, 0);
     assert_eq!(tablet.count_remaining_failures("read"), 0);
     tablet.commit_draw(0, None).unwrap();
-    assert_eq!(tablet.kill_and_restart().read_count(), 39);
+    assert_eq!(tablet.kill_and_restart().read_count(), 38);
 }
 
 #[test]
