@@ -223,6 +223,14 @@ impl CopyIndex {
         })
     }
 
+    /// The other births under which the log has operations that may apply to the item of `key`.
+    pub fn list_redirected_births(&self, key: ItemKey<'_>) -> impl Iterator<Item = Birth> {
+        let redirections = self.list_redirections(key.id);
+        redirections
+            .filter(move |(_, other, _)| other.target.birth == key.birth)
+            .map(|(.., write)| write.birth)
+    }
+
     /// The void copies among the dots for which `is_in_cut` holds, and the ids of the redirections that then apply and of all lost versions.
     pub fn find_void_dots(&self, is_in_cut: impl Fn(Dot) -> bool) -> DotSet {
         let mut void_dots = Vec::new();

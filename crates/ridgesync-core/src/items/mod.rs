@@ -7,6 +7,7 @@
 mod ambiguous_scopes;
 mod blob_reference;
 mod board;
+pub(crate) mod bound_rows;
 mod chunk;
 mod coalesce;
 mod compression;
@@ -112,4 +113,4 @@ pub(crate) use translation::{
 };
 pub use translation::{OperationFilter, ProvisionalSlots, Relabeling, Translator, WriteOffs};
 pub use value::{Value, ValueRef};
-pub(crate) use write_stamps::CommitTime;
+pub(crate) use write_stamps::{CommitTime, TaskRegister};

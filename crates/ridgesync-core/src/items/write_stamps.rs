@@ -5,7 +5,7 @@
 use super::draft::Draft;
 use super::expiry::FINAL_DELETE_FIELD;
 use super::reserved_names::{Target, is_counter_marker, is_version_marker};
-use super::{FieldStamp, ItemKey, ItemKind, SlotData};
+use super::{FieldStamp, ItemKey, ItemKind, SUBSTITUTE_CREATE_STAMP, SlotData};
 use crate::{BoardId, Stamp};
 
 /// The time of a commit, and what its causal past has written outside the author's boards.
@@ -16,9 +16,20 @@ pub(crate) struct CommitTime<'a> {
     /// The author's wall clock.
     pub wall_s: u64,
     /// An upper bound on the stamps that the causal past has written to a register of a task, and that its slot lacks.
-    pub get_bound: &'a dyn Fn(ItemKey<'_>, Target<'_>) -> Stamp,
+    pub get_bound: &'a dyn Fn(TaskRegister<'_>) -> Stamp,
     /// The latest stamp of an earlier release.
     pub released: Stamp,
+    /// Whether the boards lack a written-off entry, which a reissue can bring back.
+    pub has_write_offs: bool,
+}
+
+/// A field or the location of a task.
+#[derive(Clone, Copy)]
+pub(crate) struct TaskRegister<'a> {
+    pub key: ItemKey<'a>,
+    pub target: Target<'a>,
+    /// Whether the author's slot shows that the task has a slot on another board.
+    pub has_moved: bool,
 }
 
 /// The stamps that the operations on one item write.
@@ -43,7 +54,13 @@ impl<'a> WriteStamps<'a> {
 impl CommitTime<'_> {
     /// A commit with `stamp` that knows nothing about other boards.
     pub fn without_bounds(stamp: Stamp, wall_s: u64) -> Self {
-        Self { stamp, wall_s, get_bound: &|_, _| Stamp::MAX, released: Stamp::ZERO }
+        Self {
+            stamp,
+            wall_s,
+            get_bound: &|register| if register.has_moved { Stamp::MAX } else { Stamp::ZERO },
+            released: Stamp::ZERO,
+            has_write_offs: false,
+        }
     }
 
     /// Whether the entry's stamp is ahead of the clock, so that its operations have their own.
@@ -81,12 +98,12 @@ impl CommitTime<'_> {
         draft: &Draft<'a>,
         is_departure: bool,
     ) -> WriteStamps<'a> {
-        let is_task = draft.kind() == ItemKind::Task;
+        let (is_task, has_moved) = (draft.kind() == ItemKind::Task, slot.has_moved(board));
         let find_overwritten = |target: Target<'_>| {
             let stamp = slot.find_greatest_stamp(board, target);
             // The transaction may follow an edit or a move that is still on one of the task's other boards.
-            match is_task && slot.has_moved(board) {
-                true => stamp.max((self.get_bound)(slot.key(), target)),
+            match is_task {
+                true => stamp.max((self.get_bound)(TaskRegister { key: slot.key(), target, has_moved })),
                 false => stamp,
             }
         };
@@ -102,10 +119,15 @@ impl CommitTime<'_> {
             overwritten =
                 overwritten.max(Some(negative.map(|counter| counter.changed).max().unwrap_or_default()));
         }
+        // An edit can be the only trace of a written-off arrival that it follows, and that a move must exceed too.
+        let may_lack_arrival = self.has_write_offs
+            && (slot.birth.is_from_earlier_release() || slot.content.created == SUBSTITUTE_CREATE_STAMP);
+        if is_task && is_departure && (may_lack_arrival || slot.birth.is_untranslated()) {
+            overwritten = overwritten.max(slot.content.registers(board).map(|field| field.stamp).max());
+        }
         if is_task && slot.birth.is_untranslated() {
             // Translation tells the tasks with one id apart by the order of their stamps.
-            let copied = slot.content.registers(board).filter(|_| is_departure).map(|field| field.stamp);
-            let stamps = fields.iter().map(|field| field.stamp).chain(copied).chain(overwritten);
+            let stamps = fields.iter().map(|field| field.stamp).chain(overwritten);
             return self.choose_stamps(stamps.max(), Vec::new());
         }
         let mut stamps = self.choose_stamps(overwritten, fields.clone());

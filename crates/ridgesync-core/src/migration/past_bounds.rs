@@ -55,7 +55,10 @@ pub(crate) fn scan_unrepaired_entries(
     state: &State,
     store: &dyn StoreReader,
 ) -> Result<Option<StampBounds>, StoreError> {
-    let Some(cut) = state.remote().find_repaired_cut(state.visible()) else { return Ok(None) };
+    let bounded = state.find_bounded_repaired_cut();
+    let Some(cut) = bounded.or_else(|| state.remote().find_repaired_cut(state.visible())) else {
+        return Ok(None);
+    };
     let (dots, mut bounds) = (state.visible().difference(cut), StampBounds::default());
     if !dots.is_subset(state.whole()) || dots.count_dots() > MAX_SCANNED_COUNT as u64 {
         return Ok(None);
@@ -64,9 +67,10 @@ pub(crate) fn scan_unrepaired_entries(
         bounds.add_entry(entry);
         for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
             // Only this device's moves since its upgrade are known to follow the cut, and so to take the stamps along.
-            let follows_cut = entry.dot.writer.device() == state.device() && operation.facts.is_some();
+            let follows_cut =
+                bounded.is_none() && entry.dot.writer.device() == state.device() && operation.facts.is_some();
             if matches!(operation.effect, Effect::MoveIn { .. } | Effect::Create { .. }) && !follows_cut {
-                bounds.raise_bound(operation.key(), Stamp::MAX);
+                bounds.remove_upper_bound(operation.key());
             }
         }
     })?;

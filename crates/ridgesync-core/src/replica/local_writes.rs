@@ -137,8 +137,9 @@ impl<S: Store> Replica<S> {
             let time = CommitTime {
                 stamp,
                 wall_s: now.wall_s,
-                get_bound: &|key, _| future_stamps.get_bound(key),
+                get_bound: &|register| future_stamps.get_bound(state, register),
                 released: state.remote().archived_bounds().bounds.released(),
+                has_write_offs: !state.notices().applied_write_offs().is_empty(),
             };
             Ok(build_slices_with_bounds(&state.select_client_boards(), operations, time)?)
         })

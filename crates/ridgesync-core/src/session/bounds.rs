@@ -6,7 +6,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::hub::Registration;
 use super::wire::Message;
 use crate::items::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
-use crate::state::State;
+use crate::state::{ArchiveTime, State};
 use crate::store::StoreReader;
 use crate::{Delivery, DotSet, Stamp};
 
@@ -24,6 +24,8 @@ pub(super) struct BoundsExchange {
     received: Option<StatedBounds>,
     /// The union of the archived cuts in the peer's messages.
     named_cut: DotSet,
+    /// The visible cut in the last inventory of a peer that is an archive.
+    repaired_cut: Option<DotSet>,
     /// The row limit under which `sent` has left rows out.
     exceeded_row_limit: Option<usize>,
     is_unlimited: bool,
@@ -72,7 +74,14 @@ impl Channel {
 
     /// Reads the bounds or the archived cut in `message`. Returns what the replica gains from that.
     pub fn observe_bounds(&mut self, message: &Message, inputs: &Inputs<'_>) -> Option<Delivery> {
-        let BoundsExchange { received, named_cut, .. } = &mut self.bounds;
+        // An archive names the entries that this device has called archived, also those that it lacks.
+        if let Message::Inventory(inventory) = message
+            && inputs.config.is_peer_archive
+            && !inputs.state.remote().archived_bounds().cut.is_subset(&inventory.visible)
+        {
+            self.send_bounds(inputs);
+        }
+        let BoundsExchange { received, named_cut, repaired_cut, .. } = &mut self.bounds;
         let mut apply_change = |change, cut| {
             let mut bounds = received.take().map(|stated| stated.bounds).unwrap_or_default();
             bounds.apply_change(change);
@@ -87,7 +96,10 @@ impl Channel {
                 apply_change(BoundsChange { floor, ..BoundsChange::default() }, None);
             }
             Message::StampBounds { change, cut } => apply_change(change.clone(), cut.as_deref().cloned()),
-            Message::Inventory(inventory) => *named_cut = named_cut.union(&inventory.archived),
+            Message::Inventory(inventory) => {
+                *named_cut = named_cut.union(&inventory.archived);
+                *repaired_cut = inputs.config.is_peer_archive.then(|| DotSet::clone(&inventory.visible));
+            }
             _ => return None,
         }
         // The view may precede an earlier delivery of this session, which further rows improve.
@@ -109,8 +121,10 @@ impl Channel {
     }
 
     fn build_bounds_delivery(&self, is_forced: bool, inputs: &Inputs<'_>) -> Option<Delivery> {
-        let StatedBounds { bounds, cut } = self.bounds.received.clone()?;
-        let stated = BoundedCut { cut: cut.unwrap_or_else(|| self.bounds.named_cut.clone()), bounds };
+        let StatedBounds { mut bounds, cut } = self.bounds.received.clone()?;
+        let cut = cut.unwrap_or_else(|| self.bounds.named_cut.clone());
+        bounds.set_repaired(bounds.is_repaired() || self.bounds.repaired_cut.as_ref() == Some(&cut));
+        let stated = BoundedCut { cut, bounds };
         (is_forced || inputs.state.remote().archived_bounds().is_improved_by(&stated))
             .then_some(Delivery::StampBounds(stated))
     }
@@ -131,17 +145,22 @@ impl Channel {
         if cut.is_empty() {
             return;
         }
-        let (own_count, mut row_count) =
-            (bounds.count_rows_after(now.wall_s), bounds.count_rows_after(earlier_s));
-        if state.role().is_archive() && row_count > own_count + MAX_DISPUTED_ROW_COUNT {
-            row_count = own_count;
+        // A tablet keeps each row, since only an archive's clock has shown that the floor is in the past.
+        let disputed_count = bounds.count_rows_after(earlier_s) - bounds.count_rows_after(now.wall_s);
+        if state.role().is_archive() && disputed_count > MAX_DISPUTED_ROW_COUNT {
+            bounds.fold_bounds_up_to(now.wall_s);
         }
         let limit = self.compute_row_limit();
-        self.bounds.exceeded_row_limit = (limit < row_count.min(MAX_ROW_COUNT)).then_some(limit);
-        bounds.truncate_rows(row_count.min(limit));
+        self.bounds.exceeded_row_limit =
+            (bounds.shrink_rows(limit) && limit < MAX_ROW_COUNT).then_some(limit);
+        // A repaired cut costs bytes, and matters only if the floor would date every moved task.
+        bounds.set_repaired(
+            bounds.is_repaired() && ArchiveTime::is_future_time(bounds.floor().seconds(), earlier_s),
+        );
         let released = state.remote().archived_bounds().bounds.released();
         bounds.set_released(if released.seconds() > earlier_s { released } else { Stamp::ZERO });
-        let stated = StatedBounds { bounds, cut: (!state.archived().is_subset(&cut)).then_some(cut) };
+        let needs_cut = bounds.is_repaired() || !state.archived().is_subset(&cut);
+        let stated = StatedBounds { bounds, cut: needs_cut.then_some(cut) };
         let previous = self.bounds.sent.replace(stated.clone());
         if previous.as_ref() == Some(&stated) {
             return;
@@ -170,7 +189,9 @@ pub(super) fn collect_bounds(
     if !state.role().is_archive() {
         return learned.clone();
     }
-    let bounds = hub.lock_visible_bounds().compute_bounds(state, store, wall_s);
+    let mut bounds = hub.lock_visible_bounds().compute_bounds(state, store, wall_s);
+    bounds.fold_bounds_up_to(wall_s);
+    bounds.set_repaired(true);
     let own = BoundedCut { cut: state.visible().to_dots(), bounds };
     if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
 }

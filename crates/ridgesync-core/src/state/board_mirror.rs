@@ -16,6 +16,7 @@ use super::{
     Closing, Counters, Piece, ReleasedLabels, Replacements, STORE_FORMAT_VERSION, SnapshotCut, State,
     StateImage,
 };
+use crate::items::stamp_bounds::BoundsChange;
 use crate::items::{Birth, BoardState, Slot};
 use crate::store::StoreError;
 use crate::types::released_format::decode_released;
@@ -59,6 +60,8 @@ pub(crate) enum Record<'a> {
     Left(BoardId, Box<Piece>),
     /// All slots of a board that had none, in the compressed form.
     Slots(BoardId, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// A change of the bounds on the archived entries. Their cut has these dots beyond the archived cut, and lacks those.
+    Bounds(Box<(BoundsChange, [DotSet; 2])>),
 }
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
@@ -138,6 +141,7 @@ impl State {
             self.directory.names().len(),
             self.notices.all().len(),
         ];
+        let bounded = self.remote.archived_bounds();
         let dot_counts = [self.visible().count_dots(), self.archived().count_dots()];
         Record::End(Box::new(Summary {
             saved_format: self.persistence.saved_format(),
@@ -145,7 +149,13 @@ impl State {
             dependencies: self.visibility.dependencies().clone(),
             unforwarded: self.custody.unforwarded().to_vec(),
             counters: self.counters.without_log(),
-            content_hash: compute_hash(&(sizes, dot_counts, self.collect_flags())),
+            content_hash: compute_hash(&(
+                sizes,
+                dot_counts,
+                self.collect_flags(),
+                &bounded.bounds,
+                bounded.cut.count_dots(),
+            )),
         }))
         .encode()
     }
@@ -173,6 +183,11 @@ impl State {
             while ranges.peek().is_some() {
                 emit(Record::Dots(index, ranges.by_ref().take(MAX_RANGE_COUNT).collect()));
             }
+        }
+        let [bounds, earlier_bounds] = [self, earlier].map(|state| &state.remote.archived_bounds().bounds);
+        let cut_difference = self.compare_bounded_cut();
+        if bounds != earlier_bounds || cut_difference != earlier.compare_bounded_cut() {
+            emit(Record::Bounds(Box::new((earlier_bounds.compute_change(bounds), cut_difference))));
         }
         self.list_board_changes(earlier, emit);
         let mut cut_ids = Vec::new();
@@ -230,6 +245,12 @@ impl State {
         if serialize(&flags) != serialize(&earlier.collect_flags()) {
             emit(Record::Flags(Box::new(flags)));
         }
+    }
+
+    /// The dots that the cut of the bounds has beyond the archived cut, and those that it lacks.
+    fn compare_bounded_cut(&self) -> [DotSet; 2] {
+        let cut = &self.remote.archived_bounds().cut;
+        [cut.difference(self.archived()), self.archived().difference(cut)]
     }
 
     fn list_board_changes(&self, earlier: &Self, emit: &mut dyn FnMut(Record<'_>)) {
@@ -307,6 +328,8 @@ struct Decoder {
     image: StateImage,
     /// The ranges that the visible and the archived cut of `image` still lack.
     added_ranges: [Vec<DotRange>; 2],
+    /// That of the last [`Record::Bounds`].
+    bounded_cut_difference: Option<[DotSet; 2]>,
     /// The present id for the stored id of each snapshot cut.
     cut_ids: BTreeMap<u64, u64>,
     slots: BTreeMap<BoardId, SlotsByKey>,
@@ -361,6 +384,11 @@ impl Decoder {
                 }
                 set_value(&mut image.retained, board, piece.map(|piece| *piece))
             }
+            Record::Bounds(parts) => {
+                let (change, cut_difference) = *parts;
+                image.archived_bounds.bounds.apply_change(change);
+                self.bounded_cut_difference = Some(cut_difference);
+            }
             Record::Name(board, name) => set_value(&mut image.names, board, name),
             Record::UnconfirmedNames(boards) => image.labels.set_unconfirmed(boards),
             Record::LabelUpdates(board, updates) => image.labels.set_updates(board, updates),
@@ -393,6 +421,9 @@ impl Decoder {
     fn finish_state(mut self) -> Option<State> {
         self.extend_cuts()?;
         let mut image = self.image;
+        if let Some([added, removed]) = &self.bounded_cut_difference {
+            image.archived_bounds.cut = image.archived.union(added).difference(removed);
+        }
         for &board in image.board_heads.keys() {
             let (slots, saved) =
                 (image.boards.entry(board).or_default(), self.slots.remove(&board).unwrap_or_default());

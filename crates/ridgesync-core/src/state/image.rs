@@ -14,6 +14,7 @@ use super::{
     Snapshots, State, StateTransfer, StoredReport, Transfers, Visibility,
 };
 use crate::items::BoardMap;
+use crate::items::stamp_bounds::BoundedCut;
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, Notice, SignedNotice, Stamp};
 
 /// Decoded values, which the parts document. A field that neither source has belongs only in its part.
@@ -30,6 +31,7 @@ pub(crate) struct StateImage {
     pub known_cuts: Vec<KnownCut>,
     pub known_dots: DotSet,
     pub foreign_writes: ForeignWrites,
+    pub archived_bounds: BoundedCut,
     pub repaired_cuts: Vec<DotSet>,
 
     pub visible: Cut,

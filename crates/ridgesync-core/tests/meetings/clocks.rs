@@ -261,10 +261,9 @@ fn edit_concurrently(fleet: &mut Fleet, (earlier, later): (usize, usize), error_
     read_status(fleet, ('Y', "first")).unwrap()
 }
 
-fn create_future_tasks(fleet: &mut Fleet, device: usize, task_count: usize) {
+fn create_future_tasks(fleet: &mut Fleet, device: usize, ids: std::ops::Range<usize>) {
     let board = fleet.boards[&'Y'];
-    let creates =
-        (0..task_count).map(|index| json!({"op": "create", "board": board, "item": index.to_string()}));
+    let creates = ids.map(|index| json!({"op": "create", "board": board, "item": index.to_string()}));
     run_with_clock_error(fleet, DAY_S, |fleet| fleet.commit(device, creates.collect()));
 }
 
@@ -276,7 +275,7 @@ fn the_later_edit_of_a_moved_task_wins_after_a_fast_mate_whose_past_is_omitted()
     fleet.meet_all();
     fleet.add(fast, "Z");
     [fast, informed].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
-    create_future_tasks(&mut fleet, fast, 1);
+    create_future_tasks(&mut fleet, fast, 0..1);
     fleet.run_meeting(informed, fast, false);
     assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later");
 }
@@ -288,7 +287,7 @@ fn the_later_edit_of_a_moved_task_wins_after_a_fast_clock_wrote_thousands_of_oth
     move_task(&mut fleet, fast, ('X', "first"), 'Y');
     fleet.meet_all();
     fleet.add(fast, "Z");
-    create_future_tasks(&mut fleet, fast, 4_000);
+    create_future_tasks(&mut fleet, fast, 0..4_000);
     for (device, peer) in [(fast, archive), (mate, archive), (informed, mate)] {
         fleet.run_meeting(device, peer, false);
     }
@@ -319,4 +318,35 @@ fn the_later_edit_wins_after_one_of_several_fast_clocks_has_passed() {
     set_field(&mut fleet, 2, ('X', "first"), "status", "later");
     fleet.meet_all();
     assert_eq!(read_status(&fleet, ('X', "first")).unwrap(), "later");
+}
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_fast_clock_wrote_more_tasks_than_have_rows() {
+    let (fast, informed, offline, archive, mate) = (0, 1, 2, 3, 4);
+    for source in [archive, mate] {
+        let mut fleet = create_fleet(&["XYZ", "Y", "Y", "*", "Y"]);
+        move_task(&mut fleet, fast, ('X', "first"), 'Y');
+        fleet.meet_all();
+        fleet.add(fast, "Z");
+        create_future_tasks(&mut fleet, fast, 0..3_000);
+        create_future_tasks(&mut fleet, fast, 3_000..6_000);
+        for (device, peer) in [(fast, archive), (mate, archive), (informed, source)] {
+            fleet.run_meeting(device, peer, false);
+        }
+        assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later", "{source}");
+    }
+}
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_meeting_in_which_both_clocks_were_fast() {
+    let (fast, informed, offline, archive) = (0, 1, 2, 3);
+    let mut fleet = create_fleet(&["XYZ", "Y", "Y", "*"]);
+    move_task(&mut fleet, fast, ('X', "first"), 'Y');
+    fleet.meet_all();
+    fleet.add(fast, "Z");
+    create_future_tasks(&mut fleet, fast, 0..1);
+    run_with_clock_error(&mut fleet, DAY_S + 60, |fleet| {
+        [fast, informed].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
+    });
+    assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later");
 }

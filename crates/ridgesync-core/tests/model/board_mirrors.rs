@@ -13,22 +13,27 @@ pub fn run_execution(seed: u64) {
     let mut mirrors = vec![(None, Vec::new()); execution.network.devices.len()];
     for _ in 0..execution.random.random_range(100..400) {
         execution.run_action();
-        for (index, (previous, records)) in mirrors.iter_mut().enumerate() {
-            let view = execution.network.devices[index].replica.view();
-            if view.is_archive() {
-                continue;
-            }
-            view.encode_board_update(previous.as_ref(), &mut |record| records.push(record.to_vec()));
-            *previous = Some(view);
-            if execution.random.random_bool(0.005) {
-                execution.rebuild_tablet(index, &Vec::from_iter(records.iter().map(Vec::as_slice)));
-            }
-        }
+        execution.update_mirrors(&mut mirrors);
     }
     execution.check_delivery();
 }
 
 impl Execution {
+    /// Appends an update to the mirror of each tablet, given with its last view, and rebuilds some tablets from theirs.
+    pub fn update_mirrors(&mut self, mirrors: &mut [(Option<View>, Vec<Vec<u8>>)]) {
+        for (index, (previous, records)) in mirrors.iter_mut().enumerate() {
+            let view = self.network.devices[index].replica.view();
+            if view.is_archive() {
+                continue;
+            }
+            view.encode_board_update(previous.as_ref(), &mut |record| records.push(record.to_vec()));
+            *previous = Some(view);
+            if self.random.random_bool(0.005) {
+                self.rebuild_tablet(index, &Vec::from_iter(records.iter().map(Vec::as_slice)));
+            }
+        }
+    }
+
     fn rebuild_tablet(&mut self, index: usize, records: &[&[u8]]) {
         let (device, now) = (&self.network.devices[index], self.network.get_time(index));
         let (view, mirrored) =
@@ -50,7 +55,9 @@ impl Execution {
         replica.ingest(Delivery::Recovered(entries), now).unwrap();
         [None, Some(&copy)].into_iter().try_for_each(|copy| replica.finish_recovery(copy, now)).unwrap();
         replica.flush().unwrap();
-        for &board in self.boards.iter().filter(|board| view.get_board(**board).is_ok()) {
+        // A recovery repairs the due slots.
+        let has_due_slot = view.boards().values().any(|slots| slots.due_items().next().is_some());
+        for &board in self.boards.iter().filter(|board| view.get_board(**board).is_ok() && !has_due_slot) {
             assert_eq!(replica.view().get_board(board).unwrap(), view.get_board(board).unwrap());
         }
         self.network.restart(index, replica.into_store());

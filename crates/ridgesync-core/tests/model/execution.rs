@@ -154,7 +154,7 @@ impl Execution {
         self.network.ingest_and_advance(device, Vec::new());
     }
 
-    fn choose_device(&mut self) -> usize {
+    pub fn choose_device(&mut self) -> usize {
         *self.list_devices().choose(&mut self.random).unwrap()
     }
 
@@ -203,7 +203,7 @@ impl Execution {
         author.observed.insert(index);
     }
 
-    fn connect(&mut self, device: usize) {
+    pub fn connect(&mut self, device: usize) {
         let peer = self.choose_device();
         if peer != device && self.network.connections.len() < 4 {
             let relay = [self.random.random_bool(0.3), self.random.random_bool(0.4)];
@@ -219,7 +219,7 @@ impl Execution {
         }
     }
 
-    fn step_connection(&mut self) {
+    pub fn step_connection(&mut self) {
         if !self.network.connections.is_empty() {
             let (index, side) =
                 (self.random.random_range(0..self.network.connections.len()), self.random.random_range(0..2));

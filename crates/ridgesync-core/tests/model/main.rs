@@ -2,6 +2,7 @@
 
 mod board_mirrors;
 mod bundles;
+mod clocks;
 mod combined;
 mod crews;
 mod execution;
@@ -32,6 +33,11 @@ fn random_executions_with_write_offs_converge() {
 #[test]
 fn random_executions_with_rebuilds_from_the_board_mirror_keep_every_promise() {
     run_seeds(board_mirrors::run_execution);
+}
+
+#[test]
+fn a_false_date_passes_only_to_the_register_that_has_it() {
+    run_seeds(clocks::run_execution);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The [`StampBounds`] of an archive's visible cut.
 
-use crate::items::stamp_bounds::{BoundedCut, StampBounds};
+use crate::items::stamp_bounds::{BoundedCut, MAX_ROW_COUNT, StampBounds};
 use crate::state::State;
 use crate::store::StoreReader;
 
@@ -21,7 +21,7 @@ impl VisibleBounds {
         self.0.take_if(|known| {
             let added = state.visible().difference(&known.cut);
             let is_readable = added.count_dots() <= MAX_ADDED_COUNT && added.is_subset(state.whole());
-            !is_readable || known.add_entries(store, &added, 0).is_err()
+            !is_readable || known.add_entries(store, &added, 0, MAX_ROW_COUNT).is_err()
         });
         let read_slots = || BoundedCut {
             cut: state.visible().to_dots(),

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 
 use super::*;
 use crate::items::BoardUpdate;
+use crate::items::bound_rows::{Row, TaskHash};
 use crate::session::alerts::{Checkpoint, Tier};
 use crate::session::lexicons::Offer;
 use crate::state::{Label, NameOrigin};
@@ -194,7 +195,8 @@ fn list_messages() -> Vec<Message> {
             change: BoundsChange {
                 floor: stamp,
                 released: stamp,
-                rows: vec![(3, Stamp::from_seconds(9).follow_at(7))],
+                rows: vec![(TaskHash::from_id_hash(3), Row::from_stamp(Stamp::from_seconds(9).follow_at(7)))],
+                is_repaired: true,
             },
             cut: Some(refer(1)),
         },

@@ -90,6 +90,14 @@ impl RemoteEvent {
     }
 }
 
+impl State {
+    /// The cut of the archived bounds, if an archive has shown exactly that and this device shows all of it.
+    pub(crate) fn find_bounded_repaired_cut(&self) -> Option<&DotSet> {
+        let BoundedCut { cut, bounds } = &self.remote.archived_bounds;
+        (bounds.is_repaired() && cut.is_subset(self.visible())).then_some(cut)
+    }
+}
+
 impl RemoteIndex {
     getters! {
         cuts: &[KnownCut],
@@ -134,6 +142,7 @@ impl RemoteIndex {
             cuts: image.known_cuts.clone(),
             dots: image.known_dots.clone(),
             foreign_writes: image.foreign_writes.clone(),
+            archived_bounds: image.archived_bounds.clone(),
             repaired_cuts: image.repaired_cuts.clone(),
             ..Self::default()
         }
