@@ -1,5 +1,5 @@
 """Expected: a live session brings a requested attachment once the tablet's disk has room again.
-Open: an offer that has found no room is not tried again until the attachments change, or in the next session.
+A faulty build did not try an offer again that had found no room, until the attachments changed.
 """
 
 import os

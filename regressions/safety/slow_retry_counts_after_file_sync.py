@@ -19,13 +19,14 @@ tablet, mate = (add_holder(fleet, name, archive, board) for name in ("tablet", "
 backup_path, camp_path, reply_path = (f"{fleet.directory}/{name}" for name in ("backup", "camp", "reply"))
 
 
-def sync_with_archive():
+def sync_with_archive(may_be_outdated=False):
     if IS_CONTROL:
         complete_meeting(tablet, archive)
         return
     run_cli(tablet, "bundle", "export", camp_path).check_returncode()
     run_cli(archive, "bundle", "import", camp_path, "--reply", reply_path).check_returncode()
-    run_cli(tablet, "bundle", "import", reply_path).check_returncode()
+    result = run_cli(tablet, "bundle", "import", reply_path)
+    assert result.returncode == 0 or (may_be_outdated and "lacks later changes" in result.stderr), result.stderr
 
 
 run_cli(tablet, "backup", backup_path).check_returncode()
@@ -40,8 +41,9 @@ tablet.restore_backup(backup_path)
 tablet.send_request("PUT", "/v1/clock", {"offset_s": -3600})
 tablet.commit_operations(*request, request_id="request")
 set_clocks(fleet, 600)
-for _ in range(4):
-    sync_with_archive()
+# The first reply has the board as it was before the tablet's proof of the retry.
+for index in range(4):
+    sync_with_archive(may_be_outdated=index == 0)
 states = [node.read_items(board) for node in (archive, tablet)]
 shown = [(items["task"]["fields"]["status"], items["hose"]["counters"]["count"]) for items in states]
 check_condition(set(shown) == {("done", 37)}, f"the statuses and counts are {shown}, expected ('done', 37)")

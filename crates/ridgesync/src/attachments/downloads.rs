@@ -9,7 +9,7 @@ use ridgesync_core::{
     Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
 };
 
-use super::format::{AttachmentFile, HEADER_LENGTH, is_valid_length};
+use super::format::{AttachmentFile, CHUNK_LENGTH, Damage, Flags, HEADER_LENGTH, is_valid_length};
 use super::index::{Download, Entry, Index, Progress};
 use super::store::{Attachments, open_file};
 use crate::Result;
@@ -61,16 +61,25 @@ impl AttachmentStore for Attachments {
         }
     }
 
-    fn record_holder(&self, id: AttachmentId, is_archived: bool) {
+    fn record_holder(&self, AttachmentOffer { id, added_s, is_archived, .. }: AttachmentOffer) {
         let mut index = self.index.lock();
-        if index
-            .get_entry(id)
-            .is_some_and(|Entry { flags, .. }| !flags.is_forwarded || (is_archived && !flags.is_archived))
-        {
-            self.update_flags(&mut index, id, |flags| {
-                (flags.is_forwarded, flags.is_archived) = (true, flags.is_archived || is_archived)
-            });
+        let Some(known) = index.get_entry(id).map(|entry| entry.flags) else { return };
+        let mut merged = Flags { is_forwarded: true, ..known };
+        // An archive's copy counts for a later addition only once it has been verified.
+        if is_archived || !self.is_archive {
+            merged.merge_archival(added_s, is_archived);
         }
+        if merged != known {
+            self.update_flags(&mut index, id, |flags| *flags = merged);
+        }
+    }
+
+    fn verify_attachment(&self, id: AttachmentId) -> bool {
+        self.open_complete(id).ok().flatten().is_some_and(|file| {
+            (0..file.length)
+                .step_by(CHUNK_LENGTH as usize)
+                .all(|start| self.read_intact_chunk(&file, start).is_some())
+        })
     }
 
     fn begin_download(&self, offer: AttachmentOffer, downloader: Downloader) -> Admission {
@@ -149,10 +158,7 @@ impl AttachmentStore for Attachments {
                 && bytes.len() < max_length
             {
                 let start = file.find_chunk(next).start;
-                let Some(chunk) = file.read_chunk(start)? else {
-                    self.record_damage(id, start);
-                    break;
-                };
+                let Some(chunk) = self.read_intact_chunk(&file, start) else { break };
                 let rest = &chunk[(next - start) as usize..];
                 bytes.extend_from_slice(&rest[..rest.len().min(max_length - bytes.len())]);
             }
@@ -165,6 +171,13 @@ impl AttachmentStore for Attachments {
 }
 
 impl Attachments {
+    /// Records the damage if the chunk at `start` of the complete `file` has any.
+    fn read_intact_chunk(&self, file: &AttachmentFile, start: u32) -> Option<Vec<u8>> {
+        Damage::check_chunk(start, file.read_chunk(start))
+            .map_err(|damage| self.record_damage(file.id, damage))
+            .ok()
+    }
+
     /// Verifies what an earlier run has downloaded of `id`, and completes it if that is all.
     pub(super) fn verify_download(&self, id: AttachmentId) {
         let index = self.index.lock();
@@ -176,7 +189,7 @@ impl Attachments {
             && let Err(error) = self.write_download((id, length), &progress, None)
         {
             tracing::warn!("cannot read a part of an attachment: {error}");
-            *progress.lock() = Progress::default();
+            *progress.lock() = Progress { has_read_error: true, ..Progress::default() };
         }
     }
 
@@ -194,11 +207,13 @@ impl Attachments {
                 .inspect_err(|_| drop(std::fs::remove_file(self.get_path(id, false))))
                 .map_err(self.describe_error())
         };
-        let report_error = |error| match flags.is_used || self.is_archive {
-            true => tracing::warn!("cannot download an attachment: {error}"),
-            false => tracing::debug!("cannot carry an attachment: {error}"),
+        let (result, is_needed) = (create_file(), flags.is_used || self.is_archive);
+        let is_reported = !is_needed || std::mem::replace(&mut index.lacks_room, result.is_err());
+        let report_error = |error| match is_reported {
+            true => tracing::debug!("cannot store an offered attachment: {error}"),
+            false => tracing::warn!("cannot download an attachment: {error}"),
         };
-        create_file().map_err(report_error).ok()?;
+        result.map_err(report_error).ok()?;
         index.insert_entry(
             id,
             Entry { length, flags, last_use_s: self.clock.now().wall_s, download: Some(Download::default()) },
@@ -235,6 +250,10 @@ impl Attachments {
             if progress.stored_length / SYNC_LENGTH > offset / SYNC_LENGTH {
                 file.file.sync_data().inspect_err(|_| *progress = Progress::default())?;
             }
+        } else if progress.has_read_error
+            && file.verify_chunks(progress.verified_length..length).is_ok_and(|end| end == length)
+        {
+            (progress.stored_length, progress.verified_length) = (length, length);
         }
         progress.verified_length = file.verify_chunks(progress.verified_length..progress.stored_length)?;
         if progress.verified_length < length {

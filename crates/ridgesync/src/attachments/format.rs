@@ -23,7 +23,7 @@ pub(super) const TRAILER_LENGTH: usize = MAX_TAG_LEN + CHECKSUM_LENGTH;
 pub(super) const CHUNK_LENGTH: u32 = (CONTENT_LENGTH + TRAILER_LENGTH) as u32;
 
 /// The length of the stored form, the flags, and a CRC-32 of both.
-pub(super) const HEADER_LENGTH: u64 = 9;
+pub(super) const HEADER_LENGTH: u64 = 17;
 
 /// What a device knows of an attachment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,7 +33,17 @@ pub(super) struct Flags {
     /// It was added, read or requested here.
     pub is_used: bool,
     pub is_forwarded: bool,
+    /// These two are those of an [`AttachmentOffer`](ridgesync_core::AttachmentOffer).
+    pub added_s: u64,
     pub is_archived: bool,
+}
+
+/// The first chunk of a complete attachment that cannot be used.
+#[derive(Clone, Copy)]
+pub(super) struct Damage {
+    pub start: u32,
+    /// Whether the disk has failed to read it, which may not last.
+    pub is_read_error: bool,
 }
 
 /// The file of one attachment, complete or not.
@@ -77,9 +87,34 @@ pub(super) fn read_header(mut file: &File) -> Option<(u32, Flags)> {
     let mut header = [0; HEADER_LENGTH as usize];
     file.read_exact(&mut header).ok()?;
     let (length, has_bit) = (u32::from_le_bytes(*header.first_chunk()?), |bit: u8| header[4] >> bit & 1 == 1);
-    let flags =
-        Flags { is_own: has_bit(0), is_used: has_bit(1), is_forwarded: has_bit(2), is_archived: has_bit(3) };
+    let added_s = u64::from_le_bytes(*header[5..].first_chunk()?);
+    let flags = Flags {
+        is_own: has_bit(0),
+        is_used: has_bit(1),
+        is_forwarded: has_bit(2),
+        added_s,
+        is_archived: has_bit(3),
+    };
     (encode_header(length, flags) == header && is_valid_length(length)).then_some((length, flags))
+}
+
+impl Flags {
+    /// Adds what is known elsewhere. That an archive had the bytes says nothing of a later addition.
+    pub fn merge_archival(&mut self, added_s: u64, is_archived: bool) {
+        (self.added_s, self.is_archived) = (self.added_s, self.is_archived).max((added_s, is_archived));
+    }
+}
+
+impl Damage {
+    /// The chunk that `result` has, which is that of reading it at `start`.
+    pub fn check_chunk(start: u32, result: io::Result<Option<Vec<u8>>>) -> Result<Vec<u8>, Self> {
+        let damage = Self { start, is_read_error: result.is_err() };
+        result
+            .inspect_err(|error| tracing::error!("cannot read an attachment: {error}"))
+            .ok()
+            .flatten()
+            .ok_or(damage)
+    }
 }
 
 impl AttachmentFile {
@@ -170,15 +205,13 @@ impl AttachmentFile {
 }
 
 impl AttachmentReader {
-    /// Decrypts all of `file` once. Fails with the start of the first chunk that is damaged.
-    pub(super) fn open(file: AttachmentFile, hash: BlobHash) -> io::Result<Result<Self, u32>> {
+    /// Decrypts all of `file` once.
+    pub(super) fn open(file: AttachmentFile, hash: BlobHash) -> Result<Self, Damage> {
         let reader = Self { file, key: derive_key(hash), next_offset: 0, content: io::Cursor::default() };
         for start in (0..reader.file.length).step_by(CHUNK_LENGTH as usize) {
-            if reader.decrypt_chunk(start)?.is_none() {
-                return Ok(Err(start));
-            }
+            Damage::check_chunk(start, reader.decrypt_chunk(start))?;
         }
-        Ok(Ok(reader))
+        Ok(reader)
     }
 
     /// The length of the content, in bytes.
@@ -220,13 +253,17 @@ impl Read for AttachmentReader {
     }
 }
 
-fn encode_header(length: u32, Flags { is_own, is_used, is_forwarded, is_archived }: Flags) -> Vec<u8> {
+fn encode_header(
+    length: u32,
+    Flags { is_own, is_used, is_forwarded, added_s, is_archived }: Flags,
+) -> Vec<u8> {
     let mut header = length.to_le_bytes().to_vec();
     header.push(
         [is_archived, is_forwarded, is_used, is_own]
             .into_iter()
             .fold(0, |bits, flag| bits << 1 | u8::from(flag)),
     );
+    header.extend(added_s.to_le_bytes());
     header.extend(crc32fast::hash(&header).to_le_bytes());
     header
 }

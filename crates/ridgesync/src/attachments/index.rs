@@ -42,6 +42,8 @@ pub(super) struct Progress {
     pub stored_length: u32,
     /// The end of the chunks that were verified in this run.
     pub verified_length: u32,
+    /// Whether the file may have all its bytes, and the disk has only failed to read some.
+    pub has_read_error: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -70,6 +72,8 @@ pub(super) struct Index {
     /// The complete ones that are not archived.
     unarchived: BTreeSet<AttachmentId>,
     used_bytes: u64,
+    /// Whether the last download that this device needed had no room. Sessions repeat it, and only the first failure is logged.
+    pub lacks_room: bool,
     pub requests: BTreeMap<AttachmentId, Request>,
 }
 
@@ -116,11 +120,16 @@ impl Index {
 
     pub fn find_offer(&self, id: AttachmentId) -> Option<AttachmentOffer> {
         let entry = self.entries.get(&id).filter(|entry| entry.download.is_none())?;
-        Some(AttachmentOffer { id, length: entry.length, is_archived: entry.flags.is_archived })
+        let Flags { added_s, is_archived, .. } = entry.flags;
+        Some(AttachmentOffer { id, length: entry.length, added_s, is_archived })
     }
 
     pub fn list_ids(&self) -> impl Iterator<Item = AttachmentId> {
         self.entries.keys().copied()
+    }
+
+    pub fn list_downloads(&self) -> Vec<AttachmentId> {
+        self.entries.iter().filter(|(_, entry)| entry.download.is_some()).map(|(id, _)| *id).collect()
     }
 
     pub fn list_unarchived(&self) -> impl Iterator<Item = (AttachmentId, &Entry)> {

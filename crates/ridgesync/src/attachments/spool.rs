@@ -66,6 +66,9 @@ impl Attachments {
         let hash = BlobHash(hasher.finish().as_ref().try_into().expect("a SHA-256 has 32 bytes"));
         (file.id, file.length) = (compute_id(hash), compute_length(size) as u32);
         (spool.id, spool.length) = (file.id, file.length);
+        let known_s = self.index.lock().get_entry(file.id).map(|known| known.flags.added_s);
+        spool.flags.added_s =
+            self.clock.now().wall_s.max(known_s.map_or(0, |known_s| known_s.saturating_add(1)));
         file.seal_chunks(hash).map_err(self.describe_error())?;
         Ok((spool, BlobReference::new(hash, size).expect("the size is within the limit")))
     }

@@ -14,8 +14,8 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest};
 
 use super::format::{
-    AttachmentFile, AttachmentReader, Flags, HEADER_LENGTH, compute_id, compute_size, is_valid_length,
-    read_header,
+    AttachmentFile, AttachmentReader, Damage, Flags, HEADER_LENGTH, compute_id, compute_size,
+    is_valid_length, read_header,
 };
 use super::index::{Download, Entry, Index, Progress};
 use super::spool::Spool;
@@ -80,17 +80,21 @@ impl Attachments {
         }
     }
 
+    pub(crate) fn is_archive(&self) -> bool {
+        self.is_archive
+    }
+
     /// Returns a reader if the attachment is here and intact. Otherwise it is requested from peers.
     pub(crate) fn open_or_request(&self, hash: BlobHash) -> Result<Option<AttachmentReader>> {
         let id = compute_id(hash);
         self.verify_download(id);
         if let Some(file) = self.open_complete(id).map_err(self.describe_error())? {
-            match AttachmentReader::open(file, hash).map_err(self.describe_error())? {
+            match AttachmentReader::open(file, hash) {
                 Ok(reader) => {
                     self.update_flags(&mut self.index.lock(), id, |flags| flags.is_used = true);
                     return Ok(Some(reader));
                 }
-                Err(start) => self.record_damage(id, start),
+                Err(damage) => self.record_damage(id, damage),
             }
         }
         let mut index = self.index.lock();
@@ -150,8 +154,11 @@ impl Attachments {
         Ok(())
     }
 
-    /// Expires carried requests, and evicts what exceeds the budget or leaves the log no room.
+    /// Completes the files that the disk reads again, expires carried requests, and evicts what exceeds the budget or leaves the log
+    /// no room.
     pub(crate) fn maintain(&self) {
+        let downloads = self.index.lock().list_downloads();
+        downloads.into_iter().for_each(|id| self.verify_download(id));
         let mut index = self.index.lock();
         if index.expire_requests(self.clock.now().wall_s) {
             self.publish_requests(&index);
@@ -187,8 +194,8 @@ impl Attachments {
         self.complete_file(&mut index, path, (id, length), flags).map_err(self.describe_error())?;
         if let Some(known) = known_flags {
             self.update_flags(&mut index, id, |flags| {
-                (flags.is_forwarded, flags.is_archived) =
-                    (known.is_forwarded || !known.is_own, flags.is_archived || known.is_archived)
+                flags.is_forwarded = known.is_forwarded || !known.is_own;
+                flags.merge_archival(known.added_s, known.is_archived);
             });
         }
         Ok(())
@@ -220,16 +227,12 @@ impl Attachments {
     pub(super) fn describe_download(&self, index: &Index, offer: AttachmentOffer) -> Flags {
         let is_used = index.requests.get(&offer.id).is_some_and(|request| request.hop_count == 0);
         let known = index.get_entry(offer.id).map(|entry| entry.flags).unwrap_or_default();
-        let is_archived = offer.is_archived || self.is_archive;
-        Flags {
-            is_used: is_used || known.is_used,
-            is_forwarded: true,
-            is_archived: is_archived || known.is_archived,
-            ..known
-        }
+        let mut flags = Flags { is_used: is_used || known.is_used, is_forwarded: true, ..known };
+        flags.merge_archival(offer.added_s, offer.is_archived || self.is_archive);
+        flags
     }
 
-    /// Counts as a use of the attachment if it is used here. The header is not synced, since earlier flags only keep it longer.
+    /// Counts as a use of the attachment if it is used here. The header is not synced, since earlier flags still keep an own addition.
     pub(super) fn update_flags(&self, index: &mut Index, id: AttachmentId, update: impl FnOnce(&mut Flags)) {
         let Some(mut entry) = index.remove_entry(id) else { return };
         let (previous, path) = (entry.flags, self.get_path(id, entry.download.is_none()));
@@ -258,7 +261,7 @@ impl Attachments {
     }
 
     /// Turns a complete attachment into a download from `start` on. Its later bytes stay until others overwrite them.
-    pub(super) fn record_damage(&self, id: AttachmentId, start: u32) {
+    pub(super) fn record_damage(&self, id: AttachmentId, Damage { start, is_read_error }: Damage) {
         let (mut index, path) = (self.index.lock(), self.get_path(id, true));
         if index.find_offer(id).is_none() || fs::rename(&path, self.get_path(id, false)).is_err() {
             return;
@@ -268,7 +271,8 @@ impl Attachments {
             path.display()
         );
         let mut entry = index.remove_entry(id).expect("it has an offer");
-        let progress = Progress { stored_length: start, verified_length: start };
+        let progress =
+            Progress { stored_length: start, verified_length: start, has_read_error: is_read_error };
         entry.download = Some(Download { progress: Arc::new(progress.into()), ..Download::default() });
         let is_needed = entry.flags.is_used || self.is_archive;
         index.insert_entry(id, entry);
@@ -389,7 +393,7 @@ fn load_entry(path: &Path, is_archive: bool) -> io::Result<Option<(AttachmentId,
     else {
         return Ok(None);
     };
-    let progress = Progress { stored_length: stored_length.min(length), verified_length: 0 };
+    let progress = Progress { stored_length: stored_length.min(length), ..Progress::default() };
     let download =
         (!is_complete).then(|| Download { progress: Arc::new(progress.into()), ..Download::default() });
     let last_use_s = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();

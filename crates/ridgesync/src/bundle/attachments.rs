@@ -19,7 +19,7 @@ pub(crate) struct Manifest {
     /// Their bytes follow.
     pub offers: Vec<AttachmentOffer>,
     /// All that the writer has and knows to be archived.
-    archived: Vec<AttachmentId>,
+    archived: Vec<AttachmentOffer>,
     requests: Vec<AttachmentRequest>,
 }
 
@@ -49,8 +49,8 @@ impl Manifest {
         let archived = store.list_offers(OfferScope::All).into_iter().filter(|offer| offer.is_archived);
         Ok(Self {
             offers,
-            archived: archived.map(|offer| offer.id).collect(),
-            requests: store.list_requests(),
+            archived: archived.collect(),
+            requests: store.list_requests().into_iter().filter(|request| !request.is_for_archive()).collect(),
         })
     }
 
@@ -77,6 +77,10 @@ impl PendingAttachments {
             .map_err(|_| BundleFileError::Refused("its list of attachments is malformed".into()))?;
         let (mut spools, mut taken_count) = (Vec::new(), 0);
         for &offer in &manifest.offers {
+            // The reply lets the author drop its copy, so the file must replace a damaged one.
+            if store.is_archive() && !offer.is_archived {
+                store.verify_attachment(offer.id);
+            }
             taken_count += u64::from(store.takes_offer(offer));
             spools.extend(store.spool_offer(offer, &mut *input)?);
         }
@@ -87,7 +91,15 @@ impl PendingAttachments {
     pub fn store_attachments(self, store: &Attachments) -> (u64, u64, Vec<String>) {
         let stored_count =
             self.spools.into_iter().filter_map(|spool| store.store_spool(spool).ok()).count() as u64;
-        self.manifest.archived.iter().for_each(|id| store.record_holder(*id, true));
+        for offer in self.manifest.offers {
+            if store.find_offer(offer.id).is_some_and(|copy| copy.added_s < offer.added_s) {
+                store.record_holder(AttachmentOffer {
+                    is_archived: offer.is_archived || store.is_archive(),
+                    ..offer
+                });
+            }
+        }
+        self.manifest.archived.into_iter().for_each(|offer| store.record_holder(offer));
         let answerable =
             self.manifest.requests.iter().filter(|request| store.find_offer(request.id).is_some());
         (

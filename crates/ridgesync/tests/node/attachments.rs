@@ -186,6 +186,45 @@ async fn a_damaged_or_missing_copy_is_never_served_and_returns_from_a_peer() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_relay_does_not_confirm_a_later_addition_with_an_earlier_confirmation() {
+    let fleet = Fleet::new();
+    let (archive, author, relay) =
+        (fleet.start("archive").await, fleet.start("author").await, fleet.start("relay").await);
+    let hash = add_content(&author, 1_000).await;
+    sync_nodes(&author, &relay).await;
+    sync_nodes(&relay, &archive).await;
+    archive.remove_attachment(hash, true).await.unwrap();
+    add_content(&author, 1_000).await;
+    let author = restart(&fleet, author).await;
+    sync_nodes(&author, &relay).await;
+    assert_eq!(get_state(&author, hash).await, Forwarded);
+    sync_nodes(&relay, &archive).await;
+    sync_nodes(&author, &relay).await;
+    assert_eq!([get_state(&author, hash).await, get_state(&archive, hash).await], [Archived, Archived]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bundle_replaces_the_damaged_copy_of_an_archive_that_it_adds_again() {
+    let fleet = Fleet::new();
+    let (archive, author) = (fleet.start("archive").await, fleet.start("author").await);
+    let hash = add_content(&author, 100_000).await;
+    sync_nodes(&author, &archive).await;
+    change_byte(&archive, 70_000);
+    add_content(&author, 100_000).await;
+    let carry_bundle = async |source: &Node, receiver: &Node| {
+        let (file, path) =
+            (source.export_bundle(Default::default()).await.unwrap(), fleet.get_path("bundle"));
+        tokio::task::block_in_place(|| file.save_as(&path)).unwrap();
+        receiver.import_bundle(fs::File::open(path).unwrap(), None).await.unwrap();
+    };
+    carry_bundle(&archive, &author).await;
+    assert_eq!(get_state(&author, hash).await, Forwarded);
+    carry_bundle(&author, &archive).await;
+    carry_bundle(&archive, &author).await;
+    assert!(has_content(&archive, hash).await && get_state(&author, hash).await == Archived);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_author_evicts_an_attachment_only_once_an_archive_has_it() {
     let fleet = Fleet::new();
     let start_with_budget = async |name, bytes| {

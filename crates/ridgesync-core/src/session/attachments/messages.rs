@@ -13,8 +13,8 @@ pub enum AttachmentMessage {
     },
     /// The sender has answered the requests of this many statements, and has what it takes of their offers.
     Settled(u32),
-    /// The sender stores these offered attachments. The flag says that an archive does.
-    Stored(Vec<(AttachmentId, bool)>),
+    /// The sender's copies of offered attachments.
+    Stored(Vec<AttachmentOffer>),
     /// Asks for an offered attachment from `offset` on. One that a user waits for precedes the others.
     Fetch {
         id: AttachmentId,

@@ -29,6 +29,21 @@ pub(super) struct Allowance {
     pub is_relay_delegated: bool,
 }
 
+/// The requests of other devices that a session passes on, and downloads for.
+#[derive(Clone, Copy, PartialEq)]
+enum CarriedRequests {
+    None,
+    /// The peer is an archive, or is nearer to one. What an archive lacks need not come from there.
+    OfTablets,
+    All,
+}
+
+impl CarriedRequests {
+    fn contains(self, request: AttachmentRequest) -> bool {
+        request.hop_count == 0 || self == Self::All || (self == Self::OfTablets && !request.is_for_archive())
+    }
+}
+
 pub(super) struct AttachmentExchange {
     store: Arc<dyn AttachmentStore>,
     sender: Sender,
@@ -59,18 +74,18 @@ impl AttachmentExchange {
                     self.awaited_count = self.receiver.count_statements();
                 }
             }
-            AttachmentMessage::Stored(ids) => {
-                ids.into_iter().for_each(|(id, is_archived)| store.record_holder(id, is_archived))
+            AttachmentMessage::Stored(copies) => {
+                copies.into_iter().for_each(|copy| self.sender.receive_confirmation(copy, store))
             }
             AttachmentMessage::Fetch { id, offset, is_awaited } => {
                 self.sender.open_upload(id, offset, is_awaited, store, channel)
             }
             AttachmentMessage::Cancel(id) => self.sender.cancel_upload(id),
             AttachmentMessage::Bytes { id, offset, bytes } => {
-                self.receiver.receive_bytes(id, offset, &bytes, store, channel)
+                self.receiver.receive_bytes((id, offset, &bytes), store, inputs, channel)
             }
             AttachmentMessage::Unavailable(id) => {
-                self.receiver.remove_offer(id, store);
+                self.receiver.remove_offer(id, store, inputs);
                 self.sender.repeat_request(id);
             }
         }
@@ -97,10 +112,15 @@ impl AttachmentExchange {
             }
             _ => OfferScope::Own,
         };
-        let carries_requests = inputs.is_relaying() && !allowance.is_relay_delegated;
-        self.sender.poll_statement((scope, carries_requests), allowance.is_link_idle, store, inputs, channel);
+        let is_on_path = is_local || !is_nearer(peer_count, own_count);
+        let carried = match inputs.is_relaying() && !allowance.is_relay_delegated {
+            false => CarriedRequests::None,
+            true if is_on_path && !is_peer_archive => CarriedRequests::All,
+            true => CarriedRequests::OfTablets,
+        };
+        self.sender.poll_statement((scope, carried), allowance.is_link_idle, store, inputs, channel);
         let takes_unarchived = inputs.is_relaying() && (is_local || is_nearer(own_count, peer_count));
-        let interest = receiver::Interest { carries_requests, takes_unarchived };
+        let interest = receiver::Interest { carried, takes_unarchived };
         self.receiver.poll_downloads(interest, store, inputs, channel);
         if self.sender.has_answered() {
             self.receiver.send_settlement(channel);

@@ -3,8 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::AttachmentMessage;
-use super::send_message;
-use super::store::{AttachmentId, AttachmentRequest, AttachmentStore, MAX_REQUEST_HOP_COUNT, OfferScope};
+use super::store::{
+    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore,
+    MAX_REQUEST_HOP_COUNT, OfferScope,
+};
+use super::{CarriedRequests, send_message};
 use crate::session::channel::{Channel, Inputs};
 
 /// The bytes in a frame on an uplink, on a local link, and on a local link with a large window.
@@ -18,17 +21,18 @@ const MAX_UNACKED_BYTES: u64 = 2 << 20;
 /// A statement of about 20 kB. One with more offers follows when the window has room.
 const MAX_OFFER_COUNT: usize = 1_024;
 
-/// An archive asks each tablet for this many of the attachments that it lacks. Their authors offer most of them anyway.
+/// Until a meeting is complete, an archive asks a tablet for this many of the attachments that it lacks. Their authors offer most of them anyway.
 const MAX_ARCHIVE_REQUEST_COUNT: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Sender {
     /// The version of the store and the parameters for which all is stated.
-    stated: Option<(u64, OfferScope, bool)>,
+    stated: Option<(u64, OfferScope, CarriedRequests, bool)>,
     /// Whether the first offers and requests have been sent, and whether the meeting waits for that.
     has_stated_all: bool,
     is_statement_due: bool,
-    offered: BTreeSet<AttachmentId>,
+    /// The offers that the peer has, and has not confirmed as archived. One that has changed is stated again.
+    offered: BTreeMap<AttachmentId, AttachmentOffer>,
     /// The hop count with which each open request was sent.
     requested: BTreeMap<AttachmentId, u8>,
     /// The peer's requests that no offer has answered.
@@ -57,11 +61,23 @@ impl Sender {
         self.has_new_requests |= !requests.is_empty();
         self.peer_requests.extend(requests.iter().map(|request| request.id));
         let count_hop = |AttachmentRequest { id, hop_count }| match inputs.state.role().is_archive() {
-            true => Some(AttachmentRequest { id, hop_count: MAX_REQUEST_HOP_COUNT }),
-            false => (inputs.is_relaying() && hop_count < MAX_REQUEST_HOP_COUNT)
-                .then(|| AttachmentRequest { id, hop_count: hop_count + 1 }),
+            true => (hop_count <= ARCHIVE_HOP_COUNT)
+                .then_some(AttachmentRequest { id, hop_count: ARCHIVE_HOP_COUNT }),
+            false => {
+                let relay_count = hop_count.checked_sub(ARCHIVE_HOP_COUNT).unwrap_or(hop_count);
+                (inputs.is_relaying() && relay_count < MAX_REQUEST_HOP_COUNT)
+                    .then(|| AttachmentRequest { id, hop_count: hop_count + 1 })
+            }
         };
         store.carry_requests(requests.into_iter().filter_map(count_hop).collect());
+    }
+
+    /// The peer forgets an offer once its `copy` is archived. So one that is evicted here and arrives again needs a new offer.
+    pub fn receive_confirmation(&mut self, copy: AttachmentOffer, store: &dyn AttachmentStore) {
+        store.record_holder(copy);
+        if copy.is_archived && self.offered.remove(&copy.id).is_some() {
+            self.stated = None;
+        }
     }
 
     /// The peer no longer has `id`, so it must get the request for that again.
@@ -110,13 +126,14 @@ impl Sender {
     /// Sends the offers and requests that are new to the peer, once no response uses the link.
     pub fn poll_statement(
         &mut self,
-        (scope, carries_requests): (OfferScope, bool),
+        (scope, carried): (OfferScope, CarriedRequests),
         is_link_idle: bool,
         store: &dyn AttachmentStore,
         inputs: &Inputs<'_>,
         channel: &mut Channel,
     ) {
-        let parameters = Some((store.get_version(), scope, carries_requests));
+        let is_unlimited = inputs.config.is_live && channel.lifecycle.is_complete();
+        let parameters = Some((store.get_version(), scope, carried, is_unlimited));
         if self.stated == parameters && !self.has_new_requests {
             return;
         }
@@ -131,16 +148,16 @@ impl Sender {
         let mut offers = Vec::from_iter(self.peer_requests.iter().filter_map(|id| store.find_offer(*id)));
         let is_answer = self.has_new_requests && !offers.is_empty();
         for offer in &offers {
-            self.offered.insert(offer.id);
+            self.offered.insert(offer.id, *offer);
             self.peer_requests.remove(&offer.id);
         }
         let mut unoffered = store.list_offers(scope);
-        unoffered.retain(|offer| !self.offered.contains(&offer.id));
+        unoffered.retain(|offer| self.offered.get(&offer.id) != Some(offer));
         let is_complete = unoffered.len() <= MAX_OFFER_COUNT;
         unoffered.truncate(MAX_OFFER_COUNT);
-        self.offered.extend(unoffered.iter().map(|offer| offer.id));
+        self.offered.extend(unoffered.iter().map(|offer| (offer.id, *offer)));
         offers.extend(unoffered);
-        let requests = self.select_requests(carries_requests, is_polling, store, inputs);
+        let requests = self.select_requests(carried, (is_polling, is_unlimited), store, inputs);
         if !offers.is_empty() || !requests.is_empty() {
             send_message(AttachmentMessage::Statement { offers, requests }, channel);
             self.sent_count += 1;
@@ -180,32 +197,28 @@ impl Sender {
         }
     }
 
-    /// The requests that the peer has not been sent. `is_polling` limits them to a few, which differ between sessions.
+    /// The requests that the peer has not been sent. `is_polling` limits them to a few, which differ between sessions, unless `is_unlimited`.
     fn select_requests(
         &mut self,
-        carries_requests: bool,
-        is_polling: bool,
+        carried: CarriedRequests,
+        (is_polling, is_unlimited): (bool, bool),
         store: &dyn AttachmentStore,
         inputs: &Inputs<'_>,
     ) -> Vec<AttachmentRequest> {
         let mut requests = store.list_requests();
         let open = BTreeSet::from_iter(requests.iter().map(|request| request.id));
         self.requested.retain(|id, _| open.contains(id));
-        requests.retain(|AttachmentRequest { id, hop_count }| {
-            (*hop_count == 0 || carries_requests)
-                && self.requested.get(id).is_none_or(|sent_count| hop_count < sent_count)
+        requests.retain(|request| {
+            carried.contains(*request)
+                && self.requested.get(&request.id).is_none_or(|sent_count| request.hop_count < *sent_count)
         });
-        if is_polling && !requests.is_empty() {
+        if is_polling && !is_unlimited && !requests.is_empty() {
             let start = (inputs.hub.id as usize).wrapping_mul(MAX_ARCHIVE_REQUEST_COUNT) % requests.len();
             requests.rotate_left(start);
             requests.truncate(MAX_ARCHIVE_REQUEST_COUNT.saturating_sub(self.requested.len()));
         }
         self.requested.extend(requests.iter().map(|request| (request.id, request.hop_count)));
-        // No tablet carries an archive's request, since every one gets it.
-        requests
-            .iter_mut()
-            .filter(|_| is_polling)
-            .for_each(|request| request.hop_count = MAX_REQUEST_HOP_COUNT);
+        requests.iter_mut().filter(|_| is_polling).for_each(|request| request.hop_count = ARCHIVE_HOP_COUNT);
         requests
     }
 

@@ -7,6 +7,9 @@ use crate::DeviceId;
 /// A device carries a request that has passed fewer relays than this. It answers any.
 pub const MAX_REQUEST_HOP_COUNT: u8 = 3;
 
+/// The hop count from which an archive's request passes as many relays again. No archive takes it back, so it cannot circulate.
+pub const ARCHIVE_HOP_COUNT: u8 = MAX_REQUEST_HOP_COUNT + 1;
+
 /// Names an attachment among peers. The hash that decrypts it cannot be derived from this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttachmentId(pub [u8; 16]);
@@ -18,7 +21,9 @@ pub struct AttachmentOffer {
     pub id: AttachmentId,
     /// The length of its stored form, which is also what travels.
     pub length: u32,
-    /// Whether an archive is known to store it.
+    /// The Unix time of the latest known addition of these bytes on any device, or more.
+    pub added_s: u64,
+    /// Whether an archive is known to have had it intact since that addition. An archive can have lost the copy of an earlier one.
     pub is_archived: bool,
 }
 
@@ -40,6 +45,13 @@ pub struct AttachmentRequest {
     pub id: AttachmentId,
     /// The relays that carry it, the sender included. It is 0 if the sender needs the attachment itself.
     pub hop_count: u8,
+}
+
+impl AttachmentRequest {
+    /// Whether a relay carries it for an archive.
+    pub fn is_for_archive(self) -> bool {
+        self.hop_count > ARCHIVE_HOP_COUNT
+    }
 }
 
 /// The session that downloads an attachment. Only one does at a time.
@@ -87,8 +99,11 @@ pub trait AttachmentStore: Send + Sync {
     /// Carries those of `requests` whose attachments it lacks. Their hop counts include this device.
     fn carry_requests(&self, requests: Vec<AttachmentRequest>);
 
-    /// Records that a peer stores `id`, and whether an archive does.
-    fn record_holder(&self, id: AttachmentId, is_archived: bool);
+    /// Records that a peer stores `offer`. Of two pairs of `added_s` and `is_archived`, the greater holds.
+    fn record_holder(&self, offer: AttachmentOffer);
+
+    /// Reads all of `id`, and returns whether it is complete and intact. A damaged attachment becomes incomplete.
+    fn verify_attachment(&self, id: AttachmentId) -> bool;
 
     /// Makes room for `offer`, and assigns it to `downloader`.
     fn begin_download(&self, offer: AttachmentOffer, downloader: Downloader) -> Admission;
