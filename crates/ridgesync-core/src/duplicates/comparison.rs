@@ -97,6 +97,9 @@ fn collect_arguments(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Argument<'_>)> {
 
 /// The arguments of `operation`, which is on `board` and writes `stamp`.
 fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Stamp) -> Vec<Argument<'a>> {
+    if let Some(field) = operation.find_requested_assignment() {
+        return vec![Argument::Field(field.name, field.value)];
+    }
     let mut arguments = Vec::new();
     match &operation.effect {
         Effect::Create { counters, .. } => {

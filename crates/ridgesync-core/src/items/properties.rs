@@ -15,7 +15,8 @@ use super::{
     Birth, BoardState, CommitTime, Conflict, Content, Effect, Field, FieldStamp, SliceOperation, Slot,
     StampedField, ValueRef, WriteTime,
 };
-use crate::{BoardSet, Stamp};
+use crate::types::serialization::compute_hash;
+use crate::{BoardId, BoardSet, Stamp};
 
 /// The id of the slot that holds a board's properties.
 const PROPERTIES_ID: &[u8] = b"";
@@ -28,6 +29,8 @@ const FINGERPRINTS_PREFIX: &str = "closed items ";
 const ACCEPTED_PREFIX: &str = "accepted ";
 /// With a board's id appended, names a field that says whether that is in the assignment.
 const ASSIGNED_PREFIX: &str = "assigned ";
+/// Has a hash of the boards of a request that replaces the assignment. Its other fields depend on what its author showed.
+const REQUESTED_ASSIGNMENT_FIELD: &[u8] = b"assignment";
 
 /// The hexadecimal digits of a fingerprint. The first half depends on an item's id, and the second on its values.
 const FINGERPRINT_LENGTH: usize = 12;
@@ -103,7 +106,16 @@ pub(crate) fn build_acceptance(
     build_slice(state, fields, stamp, wall_s)
 }
 
-impl SliceOperation<'_> {
+impl<'a> SliceOperation<'a> {
+    /// The field that names the request of this operation, if that has replaced an assignment.
+    pub(crate) fn find_requested_assignment(&self) -> Option<Field<'a>> {
+        let Effect::Update { fields, .. } = &self.effect else { return None };
+        fields
+            .iter()
+            .copied()
+            .find(|field| self.item == PROPERTIES_ID && field.name == REQUESTED_ASSIGNMENT_FIELD)
+    }
+
     /// Whether this operation writes the value true for the acceptance `key`.
     pub(crate) fn has_acceptance(&self, key: &str) -> bool {
         let is_match = |field: &Field<'_>| {
@@ -179,16 +191,24 @@ impl BoardState {
 
     /// The boards that this board's followers store.
     pub fn list_assigned_boards(&self) -> BoardSet {
-        let fields =
-            self.list_properties(ASSIGNED_PREFIX).filter(|field| field.value == ValueRef::Bool(true));
-        fields.filter_map(|field| to_str(&field.name[ASSIGNED_PREFIX.len()..]).parse().ok()).collect()
+        self.list_assignment_stamps().map(|(board, _)| board).collect()
     }
 
-    /// The slice that changes [`BoardState::list_assigned_boards`].
+    /// The assigned boards, each with the stamp of the write that has added it.
+    pub(crate) fn list_assignment_stamps(&self) -> impl Iterator<Item = (BoardId, Stamp)> {
+        let fields =
+            self.list_properties(ASSIGNED_PREFIX).filter(|field| field.value == ValueRef::Bool(true));
+        fields.filter_map(|field| {
+            Some((to_str(&field.name[ASSIGNED_PREFIX.len()..]).parse().ok()?, field.stamp))
+        })
+    }
+
+    /// The slice that changes [`BoardState::list_assigned_boards`]. `requested` are the boards of a replacement that can be retried.
     pub(crate) fn build_assignment(
         &self,
         add: &BoardSet,
         remove: &BoardSet,
+        requested: Option<&BoardSet>,
         stamp: Stamp,
         wall_s: u64,
     ) -> Vec<u8> {
@@ -197,7 +217,9 @@ impl BoardState {
             Vec::from_iter(changes.map(|(board, value)| (format!("{ASSIGNED_PREFIX}{board}"), value)));
         let fields =
             named.iter().map(|(name, value)| Field { name: name.as_bytes(), value: ValueRef::Bool(*value) });
-        build_slice(self, fields, stamp, wall_s)
+        let hash = requested.map(|boards| ValueRef::Int(compute_hash(boards) as i64));
+        let request = hash.map(|value| Field { name: REQUESTED_ASSIGNMENT_FIELD, value });
+        build_slice(self, fields.chain(request), stamp, wall_s)
     }
 
     /// The keys of the acceptances whose value is true, each with the stamp of its write.

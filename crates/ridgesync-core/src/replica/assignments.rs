@@ -1,11 +1,12 @@
 //! A board's assignment: a set of other boards, among its properties. Only hosts act on it.
 
 use super::Replica;
+use super::tasks::closed_boards::update_closing;
 use crate::alerts::LIFETIME_S;
 use crate::error::{ReplicaError, check_limit};
-use crate::state::{AutomaticLeave, Closing, ReplicaSetEvent};
+use crate::state::{AutomaticLeave, Closing, KeepRule, ReplicaSetEvent, State};
 use crate::store::Store;
-use crate::{BoardId, BoardSet, Dot, Time};
+use crate::{BoardId, BoardSet, Dot, Time, View};
 
 /// The most boards that a local write may leave in an assignment. Concurrent writes can add more.
 pub const MAX_ASSIGNED_BOARD_COUNT: usize = 4096;
@@ -25,6 +26,35 @@ pub enum AssignmentChange {
         /// The boards to remove.
         remove: Vec<BoardId>,
     },
+}
+
+impl View {
+    /// Whether [`Replica::set_followed_boards`] would change nothing.
+    pub fn has_followed_boards(&self, boards: &BoardSet) -> bool {
+        list_rule_changes(&self.0, boards).is_empty()
+    }
+
+    /// Whether `other` is listed as closed, but the active `board` has assigned it after that closing. A reopening
+    /// has then probably not arrived.
+    pub fn is_assigned_after_closing(&self, board: BoardId, other: BoardId) -> bool {
+        let Some((closed_stamp, true)) = self.0.find_closed_value(other) else { return false };
+        self.0.get_board(board).is_ok_and(|slots| {
+            slots.list_assignment_stamps().any(|(assigned, stamp)| assigned == other && stamp > closed_stamp)
+        })
+    }
+}
+
+/// The new rules of the boards that enter or leave the set `followed`.
+fn list_rule_changes(state: &State, followed: &BoardSet) -> Vec<(BoardId, KeepRule)> {
+    let closings = state.replica_set().closings();
+    let own = state.active().union(state.joining()).difference(state.hidden());
+    let earlier = closings.collect_boards_with_rule(KeepRule::WhileFollowed);
+    let (added, removed) = (followed.intersection(&own).difference(&earlier), earlier.difference(followed));
+    let added = added.iter().filter(|&board| closings.get_closing(board).rule != KeepRule::Always);
+    added
+        .map(|board| (board, KeepRule::WhileFollowed))
+        .chain(removed.iter().map(|board| (board, KeepRule::Never)))
+        .collect()
 }
 
 impl<S: Store> Replica<S> {
@@ -53,6 +83,15 @@ impl<S: Store> Replica<S> {
                 let leave = Some(AutomaticLeave { end_clock_s, was_hidden: false });
                 staging.record(ReplicaSetEvent::ClosingChanged(board, Closing { leave, ..closing }))
             })
+        })?)
+    }
+
+    /// Keeps the joining or active ones of `boards` through a closing, so that their last assignments can be applied. It
+    /// ends that for all other boards, and changes none that a client has asked to keep.
+    pub fn set_followed_boards(&mut self, boards: &BoardSet) -> Result<(), ReplicaError> {
+        let changes = list_rule_changes(&self.staging.state, boards);
+        Ok(self.run_staged(|staging, _| {
+            changes.iter().try_for_each(|&(board, rule)| update_closing(staging, board, Some(rule)))
         })?)
     }
 
@@ -89,7 +128,11 @@ impl<S: Store> Replica<S> {
             check_limit("assigned board count", count, MAX_ASSIGNED_BOARD_COUNT.max(shown.len()))?;
             // An update needs a field, and removing the board itself changes nothing.
             let remove = if add.is_empty() && remove.is_empty() { collect(&[board]) } else { remove };
-            Ok(vec![(board, slots.build_assignment(&add, &remove, stamp, now.wall_s))])
+            let requested = match change {
+                AssignmentChange::Replace(boards) if request_id.is_some() => Some(collect(boards)),
+                _ => None,
+            };
+            Ok(vec![(board, slots.build_assignment(&add, &remove, requested.as_ref(), stamp, now.wall_s))])
         })
     }
 }

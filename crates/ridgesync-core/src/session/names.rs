@@ -21,11 +21,11 @@ pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
     }))
 }
 
-/// The whole response with the labels of those of `boards` that have been renamed.
+/// The whole response with the labels of those of `boards` that have been renamed or reopened.
 pub(super) fn encode_renames(state: &State, boards: &BoardSet) -> Vec<Response> {
     let boards = boards.intersection(state.directory().boards());
     let labels = boards.iter().map(|board| (board, state.directory().collect_label(board)));
-    encode_labels(labels.filter(|(_, label)| label.list_renames().next().is_some()))
+    encode_labels(labels.filter(|(_, label)| label.list_renames().next().is_some() || label.has_reopening()))
 }
 
 pub(super) fn decode_labels(bytes: &[u8]) -> Result<Vec<(BoardId, Label)>, DecodeError> {

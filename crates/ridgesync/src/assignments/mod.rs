@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use ridgesync_core::{BoardId, ReplicaError, View};
+use ridgesync_core::{BoardId, BoardSet, ReplicaError, View};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -133,7 +133,7 @@ impl AssignmentFollower {
 
     /// Joins and leaves what the latest view requires.
     pub(crate) async fn apply_assignments(self: &Arc<Self>) -> Result<()> {
-        if self.followed.lock().is_empty() {
+        if self.followed.lock().is_empty() && self.get_view().has_followed_boards(&BoardSet::default()) {
             return Ok(());
         }
         let result = self.run_change(FollowRequest::default()).await;
@@ -159,8 +159,10 @@ impl AssignmentFollower {
             ));
         }
         for &board in &request.follow {
-            view.check_access(board)?;
-            if view.get_board_info(board).closed {
+            let info = view.get_board_info(board);
+            if info.is_forbidden {
+                view.check_access(board)?;
+            } else if info.closed {
                 return Err(ReplicaError::BoardClosed(board).into());
             }
         }
@@ -263,10 +265,10 @@ impl AssignmentFollower {
 
     async fn apply_plan(
         &self,
-        Plan { followed, join, leave }: Plan,
+        Plan { followed, join, leave, retained }: Plan,
         dropped: &BTreeSet<BoardId>,
     ) -> Result<()> {
-        if !(join.is_empty() && leave.is_empty()) {
+        if !(join.is_empty() && leave.is_empty() && self.get_view().has_followed_boards(&retained)) {
             let has_joins = !join.is_empty();
             let (left_by_client, removed): (Vec<_>, Vec<_>) =
                 leave.into_iter().partition(|board| dropped.contains(board));
@@ -275,6 +277,7 @@ impl AssignmentFollower {
                 if !left_by_client.is_empty() {
                     context.replica.change_replica_set(&[], &left_by_client)?;
                 }
+                context.replica.set_followed_boards(&retained)?;
                 context.schedule_advance();
                 Ok(())
             });

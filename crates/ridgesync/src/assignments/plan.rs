@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use ridgesync_core::{BoardId, BoardStatus, View};
+use ridgesync_core::{BoardId, BoardSet, BoardStatus, View};
 
 use super::file::Followed;
 
@@ -12,6 +12,8 @@ pub(super) struct Plan {
     pub followed: Followed,
     pub join: Vec<BoardId>,
     pub leave: Vec<BoardId>,
+    /// The boards of `followed` that a closing must not remove yet, since this plan does not apply their last assignment.
+    pub retained: BoardSet,
 }
 
 impl Plan {
@@ -32,13 +34,28 @@ impl Plan {
         let continued = earlier.iter().filter(|(board, _)| followed.contains_key(board));
         let previous = continued.flat_map(|(_, applied)| applied).chain(dropped).copied();
         let leave = BTreeSet::from_iter(previous.filter(|board| !required.contains(board)));
-        let joining = view.list_joining_boards();
-        let is_missing = |board: &BoardId| {
-            view.get_board(*board).is_err() && !joining.contains(*board) && can_join(view, *board)
+        // Only a join finds out through any peer whether such a board is open. If it is closed, the tablet leaves it again.
+        let may_be_reopened = |board: BoardId| {
+            earlier.iter().any(|(&crew, applied)| {
+                !applied.contains(&board) && view.is_assigned_after_closing(crew, board)
+            })
+        };
+        let is_missing = |&board: &BoardId| {
+            view.get_board(board).is_err() && {
+                let info = view.get_board_info(board);
+                info.state == BoardStatus::Absent
+                    && !info.is_forbidden
+                    && (!info.closed || may_be_reopened(board))
+            }
+        };
+        let is_retained = |board: &BoardId| match view.get_board(*board) {
+            Ok(slots) => !slots.is_closed(),
+            Err(_) => !view.get_board_info(*board).is_forbidden,
         };
         Self {
             join: required.into_iter().filter(is_missing).collect(),
             leave: leave.into_iter().collect(),
+            retained: followed.keys().copied().filter(is_retained).collect(),
             followed,
         }
     }

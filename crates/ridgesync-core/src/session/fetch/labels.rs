@@ -1,9 +1,9 @@
-//! Asks for the labels that lack a dot or a confirmed first name. `state::directory::labels` explains those.
+//! Asks for the labels that lack a dot or a confirmed first name, or may lack a reopening. `state::directory::labels` explains those.
 
 use super::needs::{NAMES, RequestContext};
 use crate::session::channel::{Inputs, Peer};
 use crate::session::wire::Request;
-use crate::state::{Label, NameOrigin};
+use crate::state::{KeepRule, Label, NameOrigin, State};
 use crate::{BoardId, BoardSet};
 
 /// A request cannot resume, so it has at most this many ranges of boards.
@@ -26,8 +26,23 @@ pub fn request_incomplete_labels(context: &RequestContext<'_>) -> Option<Request
     if !config.names && !context.inputs.is_relaying() {
         boards = boards.intersection(state.active());
     }
+    boards = boards.union(&collect_closed_assigned_boards(state));
     let boards = BoardSet::from_ranges(boards.ranges().iter().copied().take(MAX_RANGE_COUNT));
     (!boards.is_empty()).then(|| Request::Names(Some(boards.into())))
+}
+
+/// The boards in followed assignments that are listed as closed. A reopening is an entry on its own board, which neither an
+/// uplink nor a compacted log brings to a device without that board.
+fn collect_closed_assigned_boards(state: &State) -> BoardSet {
+    let closings = state.replica_set().closings();
+    // A board that a client keeps through its closing can be followed too.
+    let followed = BoardSet::union_all(
+        [KeepRule::WhileFollowed, KeepRule::Always].map(|rule| closings.collect_boards_with_rule(rule)),
+    );
+    let assigned =
+        followed.iter().filter_map(|board| Some(state.get_board(board).ok()?.list_assigned_boards()));
+    let absent = BoardSet::union_all(assigned).difference(state.active());
+    absent.iter().filter(|&board| matches!(state.find_closed_value(board), Some((_, true)))).collect()
 }
 
 /// Removes from the `renames` of `peer` those that may precede a name of unknown age, unless it stores their board.

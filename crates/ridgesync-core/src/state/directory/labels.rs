@@ -96,6 +96,11 @@ impl Label {
         self.updates.iter().filter_map(LabelUpdate::get_name)
     }
 
+    /// Whether it has a reopening, whether that counts or not.
+    pub(crate) fn has_reopening(&self) -> bool {
+        self.updates.iter().any(|update| update.value == LabelValue::Closed(false))
+    }
+
     /// The union of both labels.
     pub(crate) fn merge(mut self, other: Self) -> Self {
         self.updates.extend(other.updates);

@@ -18,6 +18,8 @@ pub(crate) enum KeepRule {
     UntilReopened(Stamp),
     Always,
     Never,
+    /// The host follows the board's assignment, and changes the rule once it has applied that of the closed board.
+    WhileFollowed,
 }
 
 /// What a closing means for one board that is joining or active, or that the closing made the tablet leave.
@@ -58,7 +60,7 @@ impl Closing {
         let is_closed = slots.is_closed();
         let is_leaving = match rule {
             KeepRule::IfFirstShownClosed => is_closed && (was_open || self.is_leaving),
-            KeepRule::UntilReopened(_) | KeepRule::Always => false,
+            KeepRule::UntilReopened(_) | KeepRule::Always | KeepRule::WhileFollowed => false,
             KeepRule::Never => is_closed,
         };
         Self {
@@ -86,6 +88,10 @@ impl Closings {
         self.0.iter().filter(|(_, closing)| closing.is_leaving).map(|(board, _)| *board)
     }
 
+    pub fn collect_boards_with_rule(&self, rule: KeepRule) -> BoardSet {
+        self.0.iter().filter(|(_, closing)| closing.rule == rule).map(|(board, _)| *board).collect()
+    }
+
     /// The boards whose automatic leave is selected by `is_selected`.
     pub fn collect_left_boards(&self, is_selected: impl Fn(AutomaticLeave) -> bool) -> BoardSet {
         let closings = self.0.iter().filter(|(_, closing)| closing.leave.is_some_and(&is_selected));
@@ -109,7 +115,7 @@ impl State {
         for board in join.iter() {
             let closing = self.replica_set.closings.get_closing(board);
             let rule = match (closing.rule, self.find_closed_value(board)) {
-                (KeepRule::Always, _) => KeepRule::Always,
+                (rule @ (KeepRule::Always | KeepRule::WhileFollowed), _) => rule,
                 (_, Some((stamp, true))) | (KeepRule::UntilReopened(stamp), _) => {
                     KeepRule::UntilReopened(stamp)
                 }
