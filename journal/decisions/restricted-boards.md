@@ -45,6 +45,8 @@ History also listed an equal concurrent value as lost; it now compares the decry
 
 ## How a board is known to be restricted
 
+**Superseded** by [a marker in the id](restricted-board-marker.md).
+
 | option | verdict |
 |---|---|
 | A marker in the board id | Earlier releases draw all 40 bits at random, so any marker that leaves enough random bits is on some existing board. |
@@ -52,6 +54,8 @@ History also listed an equal concurrent value as lost; it now compares the decry
 | **The first name is sealed** | Chosen. It already travels with snapshots and entries, and never changes. While it is missing, the first value decides, and a member refuses to write on an empty board. |
 
 ## Keys
+
+The hash chain is **superseded** by [independent keys](concurrent-key-rotations.md).
 
 | option | verdict |
 |---|---|

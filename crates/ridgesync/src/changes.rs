@@ -10,6 +10,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use crate::DiskReader;
+use crate::restricted::BoardAccess;
 
 /// The memory for past changes, in bytes: about 15,000 local commits or 250,000 received transactions.
 const MAX_HISTORY_LENGTH: usize = 4 << 20;
@@ -115,6 +116,7 @@ impl Publisher {
     pub(crate) fn subscribe(
         self: &Arc<Self>,
         after: Option<Cursor>,
+        access: Arc<BoardAccess>,
         shutdown: CancellationToken,
     ) -> Result<Subscription, CursorExpired> {
         let history = self.history.lock();
@@ -127,6 +129,7 @@ impl Publisher {
         };
         Ok(Subscription {
             publisher: self.clone(),
+            access,
             published_states: self.watch_states(),
             shutdown,
             next_index: history.first_index + offset as u64,
@@ -177,6 +180,7 @@ fn measure_change(change: &Change) -> usize {
 /// that stops reading costs no memory and delays nobody.
 pub struct Subscription {
     publisher: Arc<Publisher>,
+    access: Arc<BoardAccess>,
     published_states: watch::Receiver<PublishedState>,
     shutdown: CancellationToken,
     next_index: u64,
@@ -214,6 +218,18 @@ impl Subscription {
         drop(history);
         self.next_index += 1;
         self.previous_cut = (!is_latest).then(|| cut.clone());
-        Ok(Some(Arc::new(Change { cut, ..Change::clone(&change) })))
+        let mut change = Change { cut, ..Change::clone(&change) };
+        self.remove_refused_boards(&mut change);
+        Ok(Some(Arc::new(change)))
+    }
+
+    /// Removes the boards that clients are refused now. Each gain or loss of a board has a change of its own.
+    fn remove_refused_boards(&self, change: &mut Change) {
+        if change.boards.iter().chain(&change.replaced_boards).any(|board| board.has_restricted_marker()) {
+            let view = self.access.present_text_only(self.publisher.get_state().view);
+            for boards in [&mut change.boards, &mut change.replaced_boards] {
+                boards.retain(|&board| view.check_access(board).is_ok());
+            }
+        }
     }
 }

@@ -156,7 +156,7 @@ fn describe_conflict(
     let winner = if let ConflictKind::SupersededMove { winner, .. } = kind { winner } else { None };
     let title = winner.into_iter().chain([board]).find_map(|board| {
         let slot = view.boards().get(&board)?.get_slot_by_key(key)?;
-        find_title(&slot.parse_shown().content.fields)
+        find_title(view, board, &slot.parse_shown().content.fields)
     });
     Conflict { id, board, item, title, kind, cause: None }
 }

@@ -48,7 +48,7 @@ pub use net::raise_descriptor_limit;
 pub use node::{ActivityWatcher, AlertSubscription, Node};
 pub use restricted::{
     AccessGroup, MAX_GROUP_MEMBER_COUNT, MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH,
-    SignedStatement, grant_access, withdraw_access, withdraw_revoked_devices,
+    SignedStatement, create_sealed_placeholder, grant_access, withdraw_access, withdraw_revoked_devices,
 };
 pub use ridgesync_core as core;
 pub use status::{

@@ -13,7 +13,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::csv::write_csv;
-use super::import_file::{CLOSED_SUFFIX, OVERSIZED_SUFFIX};
+use super::import_file::{CLOSED_SUFFIX, OVERSIZED_SUFFIX, create_sealed_item};
 use super::jsonl::write_jsonl;
 use super::{Format, Row};
 use crate::directory::Directory;
@@ -125,12 +125,15 @@ impl Snapshot<'_> {
         items.extend(
             pending.into_iter().map(|(id, task)| (id, Item { fields: task.fields, ..Item::default() })),
         );
-        let BoardInfo { name, closed, .. } = self.directory.get_summary(id);
+        let BoardInfo { name, closed, access_group, .. } = self.directory.get_summary(id);
+        let is_oversized = |item: &Item| match access_group {
+            Some(_) => create_sealed_item(item).is_oversized(),
+            None => item.is_oversized(),
+        };
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
         let suffix = if closed { CLOSED_SUFFIX } else { "" };
-        let needs_id =
-            closed || !is_name_unique || items.is_empty() || items.values().any(Item::is_oversized);
+        let needs_id = closed || !is_name_unique || items.is_empty() || items.values().any(is_oversized);
         let board_id = needs_id.then(|| format!("{id}{suffix}"));
         let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
         if items.is_empty() {
@@ -138,7 +141,7 @@ impl Snapshot<'_> {
         }
         let convert_item = |(id, item): (String, Item)| {
             let mut row = create_row();
-            if item.is_oversized() {
+            if is_oversized(&item) {
                 row.board_id = row.board_id.map(|board_id| board_id + OVERSIZED_SUFFIX);
             }
             Row { item: Some(id), fields: item.fields, counters: item.counters, ..row }

@@ -115,6 +115,11 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
             false
         });
     }
+    for (index, target) in targets.iter().enumerate() {
+        if target.map_or(access_group.is_some(), |id| directory.get_summary(id).access_group.is_some()) {
+            file.check_restricted_board(index, target.is_none()).with_context(describe_failure)?;
+        }
+    }
     let may_overwrite = missing_count > 0 && !client.supports_imports()?;
     check_targets(&file.boards, &targets, &directory, may_overwrite).with_context(describe_failure)?;
     check_oversized_items(&file.boards, client).with_context(describe_failure)?;

@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ridgesync::core::items::limits::SizeLimits;
-use ridgesync::core::items::{BoardMap, BoardState, Item, Operation};
+use ridgesync::core::items::{BoardMap, BoardState, Item, Operation, Value};
 use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH, Stamp};
 use ridgesync::http::{MAX_REQUEST_LENGTH, MAX_REQUEST_VALUE_COUNT};
+use ridgesync::{MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH, create_sealed_placeholder};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::csv::{CsvOptions, read_csv};
@@ -52,7 +53,9 @@ pub struct FileItem {
     pub line: usize,
     pub id: Box<str>,
     pub is_task: bool,
-    /// Whether it exceeds a limit on one item, which [`OVERSIZED_SUFFIX`] allows.
+    /// Whether its row has [`OVERSIZED_SUFFIX`].
+    may_be_oversized: bool,
+    /// Whether it exceeds a limit on one item, which that allows.
     pub is_oversized: bool,
     /// What the item adds to the encoded length of a transaction.
     pub slice_length: usize,
@@ -81,6 +84,22 @@ impl ImportFile {
             Format::Jsonl => read_jsonl(text, &mut file, progress)?,
         }
         Ok(file)
+    }
+
+    /// Applies the limits of a restricted board to the one with `index`, and to its name if the import creates it.
+    pub fn check_restricted_board(&mut self, index: usize, is_new: bool) -> Result<()> {
+        let board = &mut self.boards[index];
+        let (line, name) = (board.line, board.get_name());
+        ensure!(
+            !is_new || name.len() <= MAX_RESTRICTED_TEXT_LENGTH,
+            "line {line}: name length {} exceeds the limit {MAX_RESTRICTED_TEXT_LENGTH} of a restricted board",
+            name.len()
+        );
+        board.items.iter_mut().try_for_each(|item| {
+            let line = item.line;
+            item.check_sealed_limits(&self.validation_boards)
+                .with_context(|| format!("line {line}, on a restricted board"))
+        })
     }
 
     /// Fails if an id is twice on one board. Unless `allow_repeated_ids`, warns if it is a task on two boards.
@@ -128,18 +147,19 @@ impl RowSink for ImportFile {
                 );
                 let json: Box<[u8]> = serde_json::to_vec(&(&fields, &counters))?.as_slice().into();
                 let (id, is_task) = (Box::<str>::from(item.as_str()), counters.is_empty());
-                let values = Item { fields, counters, ..Item::default() };
-                let is_oversized = oversized_id.is_some() && values.is_oversized();
-                let Item { fields, counters, .. } = values;
-                let value_count = fields.len() + counters.len();
-                let item = shorten_id(&item).into_owned();
-                let create = Operation::Create { board: BoardId::default(), item, fields, counters };
-                let slices = SizeLimits::new(is_oversized)
-                    .build_slices(&self.validation_boards, &[create], Stamp::from_bits(1))
-                    .map_err(|error| anyhow!(error.to_string().replace("ops[0].", "")))?;
-                let slice_length = slices.iter().map(|(_, slice)| slice.len()).sum();
-                check_request_size(json.len(), value_count)?;
-                Some(FileItem { line, id, is_task, is_oversized, slice_length, json })
+                check_request_size(json.len(), fields.len() + counters.len())?;
+                let may_be_oversized = oversized_id.is_some();
+                let mut item = FileItem {
+                    line,
+                    id,
+                    is_task,
+                    may_be_oversized,
+                    is_oversized: false,
+                    slice_length: 0,
+                    json,
+                };
+                item.check_limits(Item { fields, counters, ..Item::default() }, &self.validation_boards)?;
+                Some(item)
             }
             None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
             None => {
@@ -173,6 +193,12 @@ impl RowSink for ImportFile {
     }
 }
 
+/// An item of the size that `item` has on a restricted board.
+pub(super) fn create_sealed_item(item: &Item) -> Item {
+    let fields = item.fields.iter().map(|(name, value)| (name.clone(), create_sealed_placeholder(value)));
+    Item { fields: fields.collect(), counters: item.counters.clone(), ..Item::default() }
+}
+
 /// Fails unless the fields and counters of an item take at most half of a request.
 fn check_request_size(json_length: usize, value_count: usize) -> Result<()> {
     for (parameter, value, limit) in [
@@ -196,6 +222,32 @@ impl FileItem {
     pub fn to_operation(&self, board: BoardId) -> Operation {
         let (fields, counters) = serde_json::from_slice(&self.json).expect("add_row wrote this JSON");
         Operation::Create { board, item: shorten_id(&self.id).into_owned(), fields, counters }
+    }
+
+    /// Fails unless a node would store this item with `values`, and records their size.
+    fn check_limits(&mut self, values: Item, validation_boards: &BoardMap) -> Result<()> {
+        self.is_oversized = self.may_be_oversized && values.is_oversized();
+        let (item, Item { fields, counters, .. }) = (shorten_id(&self.id).into_owned(), values);
+        let create = Operation::Create { board: BoardId::default(), item, fields, counters };
+        let slices = SizeLimits::new(self.is_oversized)
+            .build_slices(validation_boards, &[create], Stamp::from_bits(1))
+            .map_err(|error| anyhow!(error.to_string().replace("ops[0].", "")))?;
+        self.slice_length = slices.iter().map(|(_, slice)| slice.len()).sum();
+        Ok(())
+    }
+
+    /// Like [`FileItem::check_limits`], for a restricted board.
+    fn check_sealed_limits(&mut self, validation_boards: &BoardMap) -> Result<()> {
+        let (fields, counters) = serde_json::from_slice(&self.json).expect("add_row wrote this JSON");
+        let values = Item { fields, counters, ..Item::default() };
+        for (name, value) in &values.fields {
+            let length = if let Value::Text(text) = value { text.len() } else { 0 };
+            ensure!(
+                length <= MAX_RESTRICTED_VALUE_LENGTH,
+                "field {name:?}: value length {length} exceeds the limit {MAX_RESTRICTED_VALUE_LENGTH}"
+            );
+        }
+        self.check_limits(create_sealed_item(&values), validation_boards)
     }
 }
 

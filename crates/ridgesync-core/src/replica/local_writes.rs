@@ -66,7 +66,7 @@ impl<S: Store> Replica<S> {
                 return record_request(staging, Some(request_id), RequestOutcome::BoardCreated { id })
                     .map(|()| id);
             }
-            let board = staging.author.allocate_board_id(&staging.state);
+            let board = staging.author.allocate_board_id(&staging.state, name);
             staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
             staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
             mark_private(staging, board).map(|()| board)

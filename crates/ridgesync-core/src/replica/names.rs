@@ -7,7 +7,7 @@ use crate::items::BoardUpdate;
 use crate::migration::convert_labels;
 use crate::state::{DirectoryEvent, Label, NameOrigin};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, DotSet, Entry, EntryRef};
+use crate::{BoardId, Change, DotSet, Entry, EntryRef};
 
 /// Merges `labels` into the known ones.
 pub fn learn_labels(
@@ -34,10 +34,27 @@ pub fn learn_labels(
         }
     }
     if changed.is_empty() {
-        Ok(())
-    } else {
-        staging.record(DirectoryEvent::BoardsLabeled(changed.into_iter().collect()))
+        return Ok(());
     }
+    let named =
+        changed.iter().filter(|(_, label)| label.first_name.is_some()).map(|(board, _)| *board).collect();
+    record_names(staging, named, DirectoryEvent::BoardsLabeled(changed.into_iter().collect()))
+}
+
+/// Records `event`, which has first names of `boards`, and stages a change for the shown ones that have had none.
+fn record_names(
+    staging: &mut Staging<impl Store>,
+    mut boards: Vec<BoardId>,
+    event: DirectoryEvent,
+) -> Result<(), StoreError> {
+    let state = &staging.state;
+    boards.retain(|&board| !state.directory().boards().contains(board) && state.get_board(board).is_ok());
+    staging.record(event)?;
+    if !boards.is_empty() {
+        boards.sort_unstable();
+        staging.push_change(Change { replaced_boards: boards, ..Change::default() });
+    }
+    Ok(())
 }
 
 /// Adds the unknown boards of `names` to the directory, with those first names.
@@ -46,7 +63,10 @@ pub fn learn_names(
     mut names: Vec<(BoardId, String)>,
 ) -> Result<(), StoreError> {
     names.retain(|(board, _)| !staging.state.directory().boards().contains(*board));
-    if names.is_empty() { Ok(()) } else { staging.record(DirectoryEvent::BoardsNamed(names)) }
+    if names.is_empty() {
+        return Ok(());
+    }
+    record_names(staging, names.iter().map(|(board, _)| *board).collect(), DirectoryEvent::BoardsNamed(names))
 }
 
 /// Learns the board updates in `entries`, which need not be visible.

@@ -4,7 +4,7 @@
 use super::log::append_entry;
 use super::requests::{RequestOutcome, list_recorded_requests};
 use super::staging::Staging;
-use crate::items::select_repeated_part;
+use crate::items::{SEALED_PREFIX, select_repeated_part};
 use crate::state::{DirectoryEvent, ReplicaSetEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::types::request_identity::{RequestIdentity, compute_digest};
@@ -38,22 +38,24 @@ pub fn create_requested_board(
     Ok(board)
 }
 
-/// The first id in the request's sequence that is not known to be another board's. An id has only 40 free bits, so the
+/// The first id in the request's sequence that is not known to be another board's. An id has at most 40 free bits, so the
 /// device's secret keeps a client from choosing two requests with one id.
 fn derive_board_id(
     staging: &Staging<impl Store>,
     name: &str,
     request_id: &str,
 ) -> Result<BoardId, StoreError> {
+    let is_restricted = name.starts_with(SEALED_PREFIX);
     let (directory, name) = (staging.state.directory(), select_repeated_part(name.as_bytes()));
     let mut attempt_index = 0u32;
     loop {
         let digest =
             compute_digest(&serialize(&(staging.state.settings().secret, request_id, name, attempt_index)));
-        let board = BoardId::new(staging.state.device(), digest);
+        let board = BoardId::with_restriction(staging.state.device(), digest, is_restricted);
         let Some(known_name) = directory.names().get(&board) else { return Ok(board) };
-        let has_name =
-            select_repeated_part(known_name.as_bytes()) == name || directory.labels().has_updates(board);
+        // No earlier release has replaced the first name of a restricted board by a rename.
+        let has_name = select_repeated_part(known_name.as_bytes()) == name
+            || !is_restricted && directory.labels().has_updates(board);
         let outcome = RequestOutcome::BoardCreated { id: board };
         if has_name && list_recorded_requests(staging, |other| other == outcome)?.is_empty() {
             return Ok(board);

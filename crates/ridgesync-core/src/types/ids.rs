@@ -175,6 +175,28 @@ impl BoardId {
     /// The width of the counter.
     pub const COUNTER_BITS: u32 = 40;
 
+    /// The top 16 bits of the counter of each restricted board.
+    const RESTRICTED_MARKER: u64 = 0xe5c3;
+    const UNMARKED_BITS: u32 = Self::COUNTER_BITS - 16;
+
+    /// The id of a new board. The marker replaces the top bits of `counter` if `is_restricted`, and is otherwise avoided.
+    pub(crate) fn with_restriction(creator: DeviceId, counter: u64, is_restricted: bool) -> Self {
+        let unmarked_bits = counter & ((1 << Self::UNMARKED_BITS) - 1);
+        match Self::new(creator, counter) {
+            _ if is_restricted => {
+                Self::new(creator, Self::RESTRICTED_MARKER << Self::UNMARKED_BITS | unmarked_bits)
+            }
+            board if board.has_restricted_marker() => Self(board.0 ^ 1 << (Self::COUNTER_BITS - 1)),
+            board => board,
+        }
+    }
+
+    /// True of each board whose first name is [sealed](crate::items::SEALED_PREFIX). Of the other boards, it is true only of
+    /// one in 65,536 of those that releases before 0.7.0 have created.
+    pub fn has_restricted_marker(self) -> bool {
+        self.counter() >> Self::UNMARKED_BITS == Self::RESTRICTED_MARKER
+    }
+
     /// Combines `creator` and the low 40 bits of `counter`.
     #[inline]
     pub fn new(creator: DeviceId, counter: u64) -> Self {

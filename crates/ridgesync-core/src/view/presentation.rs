@@ -9,7 +9,7 @@ use imbl::OrdMap;
 
 use crate::items::{BoardMap, BoardState, Value};
 use crate::state::State;
-use crate::{BoardId, Notice, ReplicaError, SignedNotice, View};
+use crate::{BoardId, DeviceId, Notice, ReplicaError, SignedNotice, View};
 
 /// What a [`View`] shows in place of its stored boards, names and alerts.
 pub trait Presentation: Debug + Send + Sync {
@@ -19,6 +19,12 @@ pub trait Presentation: Debug + Send + Sync {
     /// The access group of a board, if it has one, and whether clients are refused it.
     fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction>;
 
+    /// Whether nothing of a board has arrived yet that tells its access group, although it may have one.
+    fn is_group_unknown(&self, board: StoredBoard<'_>) -> bool;
+
+    /// Whether `board` is known to need a grant that `device` lacks.
+    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId) -> bool;
+
     /// What clients see of a name, an alert's text, or a value of a restricted board. `None` withholds it.
     fn present_value(&self, value: Value) -> Option<Value>;
 }
@@ -26,6 +32,8 @@ pub trait Presentation: Debug + Send + Sync {
 /// A board as the engine has it.
 #[derive(Clone, Copy, Debug)]
 pub struct StoredBoard<'a> {
+    /// Its id.
+    pub id: BoardId,
     /// The name at its creation, if that has arrived.
     pub first_name: Option<&'a str>,
     /// Its slots, if it is active.
@@ -81,7 +89,7 @@ impl View {
     /// `board` without any presentation.
     pub fn get_stored_board(&self, board: BoardId) -> StoredBoard<'_> {
         let first_name = self.0.directory().names().get(&board).map(AsRef::as_ref);
-        StoredBoard { first_name, slots: self.0.get_board(board).ok() }
+        StoredBoard { id: board, first_name, slots: self.0.get_board(board).ok() }
     }
 
     /// The restriction of `board` under this view's presentation.
@@ -89,14 +97,30 @@ impl View {
         self.1.as_ref()?.find_restriction(self.get_stored_board(board))
     }
 
-    /// Fails if this view's presentation refuses clients `board`.
+    /// Fails if this view's presentation refuses clients `board`. An active board counts as joining while its group is unknown.
     pub fn check_access(&self, board: BoardId) -> Result<(), ReplicaError> {
         match self.find_restriction(board) {
             Some(Restriction { access_group, is_forbidden: true }) => {
                 Err(ReplicaError::BoardForbidden { board: Some(board), access_group })
             }
+            _ if self.is_group_unknown(board) && self.0.get_board(board).is_ok() => {
+                Err(ReplicaError::BoardJoining(board))
+            }
             _ => Ok(()),
         }
+    }
+
+    /// See [`Presentation::is_forbidden_on`].
+    pub(super) fn is_forbidden_on(&self, board: BoardId, device: DeviceId) -> bool {
+        self.1
+            .as_ref()
+            .is_some_and(|presentation| presentation.is_forbidden_on(self.get_stored_board(board), device))
+    }
+
+    fn is_group_unknown(&self, board: BoardId) -> bool {
+        self.1
+            .as_ref()
+            .is_some_and(|presentation| presentation.is_group_unknown(self.get_stored_board(board)))
     }
 
     /// Replaces `values`, which are stored on `board`, by what clients see.

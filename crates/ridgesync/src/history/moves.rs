@@ -3,12 +3,12 @@
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use ridgesync_core::items::{Birth, Effect, ItemKey, SliceOperation, StampedField, ValueRef};
+use ridgesync_core::items::{Birth, Effect, ItemKey, SliceOperation, StampedField, Value};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, DotSet, EntryRef, Stamp, View};
 
 use super::index::HistoryIndex;
-use super::operations::{build_change, copy_text, list_edits, list_moved_fields, list_operations};
+use super::operations::{build_change, list_edits, list_moved_fields, list_operations};
 use super::posting::hash_id;
 use super::scan::collect_in_parallel;
 use super::segment::{PageCache, Segment};
@@ -61,19 +61,22 @@ pub(crate) fn find_moves<'a>(
     Ok(causes.into_iter().map(|(index, cause)| (moves[index], cause)).collect())
 }
 
-/// The text of the field `title`, or else of `name`.
-pub(crate) fn find_title(fields: &[StampedField<'_>]) -> Option<String> {
-    fields.iter().rev().find_map(|field| match (field.name, field.value) {
-        (b"title" | b"name", ValueRef::Text(text)) if str::from_utf8(text).is_ok() => Some(copy_text(text)),
-        _ => None,
+/// The field `title` if clients see it as text, or else `name`. `fields` are stored on `board`.
+pub(crate) fn find_title(view: &View, board: BoardId, fields: &[StampedField<'_>]) -> Option<String> {
+    fields.iter().rev().filter(|field| matches!(field.name, b"title" | b"name")).find_map(|field| {
+        let mut value = field.value.to_value()?;
+        view.present_values(board, [&mut value]);
+        if let Value::Text(text) = value { Some(text) } else { None }
     })
 }
 
-fn find_carried_title(edit: &SliceOperation<'_>) -> Option<String> {
-    let Effect::Create { fields, .. } = &edit.effect else { return find_title(list_moved_fields(edit)) };
-    find_title(&Vec::from_iter(
-        fields.iter().map(|field| StampedField::new(field.name, Stamp::ZERO, field.value)),
-    ))
+fn find_carried_title(view: &View, board: BoardId, edit: &SliceOperation<'_>) -> Option<String> {
+    let Effect::Create { fields, .. } = &edit.effect else {
+        return find_title(view, board, list_moved_fields(edit));
+    };
+    let fields =
+        Vec::from_iter(fields.iter().map(|field| StampedField::new(field.name, Stamp::ZERO, field.value)));
+    find_title(view, board, &fields)
 }
 
 /// The entries in `segments` that may have one of `moves`. Fails with a segment that cannot be read.
@@ -119,7 +122,7 @@ fn push_causes(
     for (board, edit) in list_edits(entry, |board| view.boards().contains_key(&board)) {
         if let Some(index) = find_index(board, &edit) {
             indexes_by_slot.insert((edit.item, (board, edit.birth)), index);
-            titles.extend(find_carried_title(&edit).map(|title| (index, title)));
+            titles.extend(find_carried_title(view, board, &edit).map(|title| (index, title)));
         }
     }
     if indexes_by_slot.is_empty() {

@@ -1,6 +1,6 @@
 //! Listing, renaming and closing boards, and reviewing their conflicts.
 
-use ridgesync_core::items::{BoardUpdate, ConflictId, Value};
+use ridgesync_core::items::{BoardUpdate, ConflictId};
 use ridgesync_core::{ArchiveTime, BoardId, BoardInfo, BoardStatus, Dot, View};
 
 use super::Node;
@@ -82,9 +82,6 @@ impl Node {
         let read = self.run_query(query.board, move |view, reader| {
             let mut list = conflicts::list_conflicts(view, reader, &index, &query, now_s)?;
             for conflict in &mut list.conflicts {
-                let mut title = conflict.title.take().map(Value::Text);
-                view.present_values(conflict.board, &mut title);
-                conflict.title = if let Some(Value::Text(title)) = title { Some(title) } else { None };
                 present_changes(view, &mut conflict.cause);
             }
             Ok(list)

@@ -43,8 +43,10 @@ impl Node {
         board: Option<BoardId>,
     ) -> Result<Option<TransactionHolders>> {
         self.check_archive()?;
+        let access = self.0.access.clone();
         let read = self.read_store(move |published| {
-            published.view.list_board_holders(&published.reader, transaction, board)
+            let view = access.present_text_only(published.view.clone());
+            view.list_board_holders(&published.reader, transaction, board)
         });
         let list_names = |devices: Vec<DeviceId>| {
             let mut names: Vec<_> = devices.into_iter().map(|device| self.describe_device(device)).collect();

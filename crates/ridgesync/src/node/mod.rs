@@ -234,7 +234,7 @@ impl Node {
 
     /// Follows the changes after `after`, the cursor of a view or of a change, or from now if it is `None`.
     pub fn subscribe(&self, after: Option<Cursor>) -> Result<Subscription, CursorExpired> {
-        self.writer().publisher.subscribe(after, self.0.network.shutdown.clone())
+        self.writer().publisher.subscribe(after, self.0.access.clone(), self.0.network.shutdown.clone())
     }
 
     /// Creates a board, which is active here at once.
@@ -266,7 +266,7 @@ impl Node {
         self.0.assignments.check_leave(&leave)?;
         let access = self.0.access.clone();
         let write = self.writer().write(move |mut context| {
-            WriteGuard::new(&access, context.replica, None)?.check_boards(&join)?;
+            WriteGuard::new(&access, context.replica, None)?.check_join(&join)?;
             context.replica.change_replica_set(&join, &leave)?;
             if let Some(keep_closed) = keep_closed {
                 context.replica.set_keep_closed(&join, keep_closed)?;
@@ -413,10 +413,12 @@ impl Node {
     /// Reports on the boards, the sessions and the disk.
     pub async fn get_status(&self) -> Result<NodeStatus> {
         let (directory, attachments) = (self.0.data_directory.clone(), self.host().attachments.clone());
+        let access = self.0.access.clone();
         let read = self.read_store(move |published| {
             let usage = attachments.get_usage();
             let disk = disk_usage::measure_disk_usage(&directory, usage.used_bytes, published)?;
-            Ok((usage, published.view.get_status(&published.reader)?, disk))
+            let status = published.view.get_status(&published.reader)?;
+            Ok((usage, access.present_status(&published.view, status), disk))
         });
         let (attachments, mut replica, disk) = read.await?;
         replica.current_as_of_s = self.hide_future_time(replica.current_as_of_s);

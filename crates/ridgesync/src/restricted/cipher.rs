@@ -1,17 +1,19 @@
 //! Sealed values: text that the engine handles like any other.
 //!
-//! After [`PREFIX`] it is the Base64 of the group's id, a nonce, the epoch, and the padded value under ChaCha20-Poly1305.
+//! After [`PREFIX`] it is the Base64 of the group's id, a nonce, the count and the ids of its keys, and the padded value under
+//! ChaCha20-Poly1305.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD as BASE64;
-use ridgesync_core::items::{SEALED_IDENTITY_LENGTH, SEALED_PREFIX, ValueRef};
+use ridgesync_core::items::{SEALED_IDENTITY_LENGTH, SEALED_PREFIX, Value, ValueRef};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::digest::{SHA256, digest};
 use ring::hmac;
 
-use super::keys::{Epoch, EpochKey};
+use super::keys::{FIRST_KEY_ID, GroupKey, KeyId};
 
 /// The longest text value on a restricted board, in bytes.
 pub const MAX_RESTRICTED_VALUE_LENGTH: usize = 196_000;
@@ -25,23 +27,32 @@ pub(super) const PREFIX: &str = SEALED_PREFIX;
 const PADDING_LENGTH: usize = 16;
 
 const GROUP_ID_LENGTH: usize = 6;
-const HEADER_LENGTH: usize = GROUP_ID_LENGTH + NONCE_LEN + size_of::<Epoch>();
+/// The header up to the ids of the keys.
+const HEADER_START_LENGTH: usize = GROUP_ID_LENGTH + NONCE_LEN + 1;
+/// The documented limits hold for this many rotations that were issued without knowledge of each other.
+const CONCURRENT_ROTATION_COUNT: usize = 6;
 const _: () = assert!((GROUP_ID_LENGTH + NONCE_LEN) * 4 == SEALED_IDENTITY_LENGTH * 3);
 
 /// The start of the hash of a group's name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct GroupId([u8; GROUP_ID_LENGTH]);
 
-/// Seals under one epoch of a group, and opens that and all earlier ones.
+/// Seals under the combination of a group's latest keys, and opens what any of its keys have sealed.
+///
+/// Rotations that were issued without knowledge of each other can each give their key to a device that the other withdraws.
+/// None of those devices has all latest keys.
 pub(super) struct GroupCipher {
     group: GroupId,
-    /// By epoch.
-    keys: Vec<LessSafeKey>,
+    keys: BTreeMap<KeyId, GroupKey>,
+    /// As a header encodes them.
+    latest_ids: Vec<u8>,
+    /// For each single key and for the latest keys, by their encoded ids.
+    value_keys: BTreeMap<Vec<u8>, LessSafeKey>,
 }
 
 /// Chooses the nonces of one write.
 ///
-/// With a `request_id` they follow from the request and from a secret of the device, and from no epoch. So the engine
+/// With a `request_id` they follow from the request and from a secret of the device, and from no key of the group. So the engine
 /// recognizes a retry on a restored disk, and no other device can test a guess of the value against its nonce.
 pub(super) struct NonceSource(Option<(hmac::Key, String)>);
 
@@ -79,28 +90,27 @@ impl fmt::Display for GroupId {
 }
 
 impl GroupCipher {
-    pub fn new(group: GroupId, epoch: Epoch, key: EpochKey) -> Self {
-        let build_key = |key: EpochKey| {
-            let key = UnboundKey::new(&CHACHA20_POLY1305, &key.derive_secret("values"));
-            LessSafeKey::new(key.expect("the key has 32 bytes"))
-        };
-        let chain = std::iter::successors(Some(key), |key| Some(key.derive_previous()));
-        let mut keys = Vec::from_iter(chain.take(usize::from(epoch) + 1).map(build_key));
-        keys.reverse();
-        Self { group, keys }
+    /// `latest_ids` are those of `keys` that no other has replaced, ascending.
+    pub fn new(group: GroupId, keys: BTreeMap<KeyId, GroupKey>, latest_ids: &[KeyId]) -> Self {
+        let latest_ids = encode_ids(latest_ids);
+        let mut cipher = Self { group, keys, latest_ids, value_keys: BTreeMap::new() };
+        let id_lists = cipher.keys.keys().map(|&id| encode_ids(&[id])).chain([cipher.latest_ids.clone()]);
+        cipher.value_keys =
+            id_lists.filter_map(|ids| Some((ids.clone(), cipher.derive_value_key(&ids)?))).collect();
+        cipher
     }
 
-    pub fn get_epoch(&self) -> Epoch {
-        (self.keys.len() - 1) as Epoch
+    pub fn has_same_keys(&self, other: &Self) -> bool {
+        self.keys.keys().eq(other.keys.keys())
     }
 
     /// Seals `value` for the item and the field `target`.
     pub fn seal_value(&self, value: ValueRef<'_>, nonces: &NonceSource, target: [&str; 2]) -> String {
-        let nonce = nonces.create_nonce(target, value);
-        let header = [&self.group.0[..], &nonce, &self.get_epoch().to_le_bytes()].concat();
-        let mut body = postcard::to_stdvec(&value).expect("every field has a known length");
-        body.resize(body.len().next_multiple_of(PADDING_LENGTH), 0);
-        self.keys[self.keys.len() - 1]
+        let (nonce, key_count) =
+            (nonces.create_nonce(target, value), self.latest_ids.len() / size_of::<KeyId>());
+        let header = [&self.group.0[..], &nonce, &[key_count as u8], &self.latest_ids].concat();
+        let mut body = encode_padded_value(value);
+        self.value_keys[&self.latest_ids]
             .seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(&header), &mut body)
             .expect("a value is far below the cipher's limit");
         let mut text = PREFIX.to_owned();
@@ -108,24 +118,62 @@ impl GroupCipher {
         text
     }
 
-    /// Returns `None` if `text` is not a value that this group has sealed up to this epoch. The result borrows `buffer`.
+    /// Returns `None` unless `text` is a value that keys of this cipher have sealed. The result borrows `buffer`.
     pub fn open_value<'a>(&self, text: &[u8], buffer: &'a mut Vec<u8>) -> Option<ValueRef<'a>> {
         buffer.clear();
         BASE64.decode_vec(text.strip_prefix(PREFIX.as_bytes())?, buffer).ok()?;
-        let (header, body) = buffer.split_first_chunk_mut::<HEADER_LENGTH>()?;
-        let nonce = header[GROUP_ID_LENGTH..].first_chunk()?;
-        let key = self.keys.get(usize::from(Epoch::from_le_bytes(*header.last_chunk()?)))?;
+        let key_count = usize::from(*buffer.get(HEADER_START_LENGTH - 1)?);
+        let (header, body) =
+            buffer.split_at_mut_checked(HEADER_START_LENGTH + key_count * size_of::<KeyId>())?;
+        let (nonce, ids) = (header[GROUP_ID_LENGTH..].first_chunk()?, &header[HEADER_START_LENGTH..]);
+        let derived_key;
+        let key = match self.value_keys.get(ids) {
+            Some(key) => key,
+            None => {
+                derived_key = self.derive_value_key(ids)?;
+                &derived_key
+            }
+        };
         let plaintext =
-            key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(*header), body).ok()?;
+            key.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(&*header), body).ok()?;
         postcard::from_bytes(plaintext).ok()
+    }
+
+    /// Returns `None` if one of the encoded `ids` is not among `keys`.
+    fn derive_value_key(&self, ids: &[u8]) -> Option<LessSafeKey> {
+        let mut ids = ids.as_chunks().0.iter().copied().map(KeyId::from_le_bytes);
+        let first = self.keys.get(&ids.next().unwrap_or(FIRST_KEY_ID))?.clone();
+        let combined =
+            ids.try_fold(first, |combined, id| Some(combined.combine_with(self.keys.get(&id)?)))?;
+        let key = UnboundKey::new(&CHACHA20_POLY1305, &combined.derive_secret("values"));
+        Some(LessSafeKey::new(key.expect("the key has 32 bytes")))
     }
 }
 
 /// Omits the keys.
 impl fmt::Debug for GroupCipher {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.debug_struct("GroupCipher").field("epoch", &self.get_epoch()).finish_non_exhaustive()
+        formatter.debug_struct("GroupCipher").field("key_ids", &self.keys.keys()).finish_non_exhaustive()
     }
+}
+
+/// Text with the length that the limits of an item and of a transaction count for `value` on a restricted board, at most.
+pub fn create_sealed_placeholder(value: &Value) -> Value {
+    let header_length = HEADER_START_LENGTH + CONCURRENT_ROTATION_COUNT * size_of::<KeyId>();
+    let length = header_length + encode_padded_value(value.as_ref()).len() + CHACHA20_POLY1305.tag_len();
+    "-".repeat(PREFIX.len() + (length * 4).div_ceil(3)).into()
+}
+
+fn encode_padded_value(value: ValueRef<'_>) -> Vec<u8> {
+    let mut bytes = postcard::to_stdvec(&value).expect("every field has a known length");
+    bytes.resize(bytes.len().next_multiple_of(PADDING_LENGTH), 0);
+    bytes
+}
+
+/// Every member has had the first key, so it adds nothing to a combination.
+fn encode_ids(ids: &[KeyId]) -> Vec<u8> {
+    let rotated = ids.iter().filter(|&&id| id != FIRST_KEY_ID).take(u8::MAX.into());
+    rotated.flat_map(|id| id.to_le_bytes()).collect()
 }
 
 #[cfg(test)]
@@ -135,20 +183,26 @@ mod tests {
 
     use super::*;
 
-    fn create_cipher(group: &str, epoch: Epoch) -> GroupCipher {
-        GroupCipher::new(GroupId::new(group), epoch, EpochKey::derive(&[7; 32], group, epoch))
+    /// With the keys `ids`, of which those from `first_latest_index` on are the latest.
+    fn create_cipher_with(group: &str, ids: &[KeyId], first_latest_index: usize) -> GroupCipher {
+        let keys = ids.iter().map(|&id| (id, GroupKey::derive(&[7; 32], group, id)));
+        GroupCipher::new(GroupId::new(group), keys.collect(), &ids[first_latest_index..])
+    }
+
+    fn create_cipher(group: &str, rotation_count: KeyId) -> GroupCipher {
+        create_cipher_with(group, &Vec::from_iter(0..=rotation_count), rotation_count as usize)
     }
 
     #[test]
-    fn a_key_opens_only_its_own_group_up_to_its_epoch() {
+    fn a_cipher_opens_only_what_its_own_keys_have_sealed() {
         let (value, mut buffer) = (ValueRef::Text(b"burns"), Vec::new());
         let text = create_cipher("medical", 2).seal_value(value, &NonceSource(None), ["", ""]);
         assert_eq!(GroupId::parse(text.as_bytes()), Some(GroupId::new("medical")));
-        for (group, epoch, is_opened) in
+        for (group, rotation_count, is_opened) in
             [("medical", 2, true), ("medical", 9, true), ("medical", 1, false), ("law", 2, false)]
         {
-            let opened = create_cipher(group, epoch).open_value(text.as_bytes(), &mut buffer);
-            assert_eq!(opened, Some(value).filter(|_| is_opened), "{group} {epoch}");
+            let opened = create_cipher(group, rotation_count).open_value(text.as_bytes(), &mut buffer);
+            assert_eq!(opened, Some(value).filter(|_| is_opened), "{group} {rotation_count}");
         }
         let cipher = create_cipher("medical", 2);
         for index in 0..text.len() {
@@ -164,9 +218,13 @@ mod tests {
         let cipher = create_cipher("medical", 0);
         let seal = |value| cipher.seal_value(value, &NonceSource(None), ["", ""]);
         assert_ne!(seal(ValueRef::Bool(true)), seal(ValueRef::Bool(true)));
-        let seal_identity = |epoch, seed, field| {
+        let seal_identity = |rotation_count, seed, field| {
             let nonces = NonceSource::new(&[seed; 32], Some("request"));
-            let text = create_cipher("medical", epoch).seal_value(ValueRef::Int(1), &nonces, ["item", field]);
+            let text = create_cipher("medical", rotation_count).seal_value(
+                ValueRef::Int(1),
+                &nonces,
+                ["item", field],
+            );
             text[..PREFIX.len() + SEALED_IDENTITY_LENGTH].to_owned()
         };
         assert_eq!(seal_identity(0, 1, "a"), seal_identity(5, 1, "a"));
@@ -175,8 +233,13 @@ mod tests {
         for value in [ValueRef::Text(b"fourteen bytes"), ValueRef::Int(i64::MIN), ValueRef::Float(u64::MAX)] {
             assert_eq!(seal(value).len(), seal(ValueRef::Bool(false)).len());
         }
+        let cipher =
+            create_cipher_with("medical", &Vec::from_iter(0..=CONCURRENT_ROTATION_COUNT as KeyId), 1);
         let measure = |length| {
-            cipher.seal_value(ValueRef::Text(&vec![b'x'; length]), &NonceSource(None), ["", ""]).len()
+            let value = Value::from("x".repeat(length));
+            let sealed_length = cipher.seal_value(value.as_ref(), &NonceSource(None), ["", ""]).len();
+            assert_eq!(create_sealed_placeholder(&value), "-".repeat(sealed_length).into());
+            sealed_length
         };
         assert!(measure(MAX_RESTRICTED_VALUE_LENGTH) <= MAX_VALUE_LENGTH);
         assert!(measure(MAX_RESTRICTED_TEXT_LENGTH) <= MAX_BOARD_NAME_LENGTH.min(MAX_ALERT_TEXT_LENGTH));

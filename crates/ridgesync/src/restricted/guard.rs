@@ -58,7 +58,29 @@ impl WriteGuard {
         })
     }
 
+    /// Like [`WriteGuard::new`], for an alert to `boards`. Those can be joining, on a device that has heard of no group yet.
+    pub(crate) fn for_alert(
+        access: &BoardAccess,
+        replica: &mut Replica<DiskStore>,
+        request_id: Option<&str>,
+        boards: &[BoardId],
+    ) -> Result<Self> {
+        let mut guard = Self::new(access, replica, request_id)?;
+        if !guard.is_repeated && boards.iter().any(|board| board.has_restricted_marker()) {
+            guard.state.get_or_insert_with(|| (replica.create_staged_view(), Arc::default()));
+        }
+        Ok(guard)
+    }
+
     /// Fails if one of `boards` is known to be forbidden.
+    pub(crate) fn check_join(&self, boards: &[BoardId]) -> Result<()> {
+        boards.iter().try_for_each(|&board| match self.find_group(board) {
+            Err(error @ ReplicaError::BoardForbidden { .. }) => Err(error),
+            _ => Ok(()),
+        })
+    }
+
+    /// Fails if one of `boards` may be forbidden.
     pub(crate) fn check_boards(&self, boards: &[BoardId]) -> Result<()> {
         boards.iter().try_for_each(|&board| self.find_group(board).map(drop))
     }
@@ -200,11 +222,15 @@ impl WriteGuard {
         Ok(Some(slots))
     }
 
-    /// Fails if `board` is known to be forbidden.
+    /// Fails if `board` is forbidden, or may be since its group is unknown.
     fn find_group(&self, board: BoardId) -> Result<Option<(GroupId, &GroupCipher)>> {
         let Some((view, keyring)) = &self.state else { return Ok(None) };
-        let BoardKind::Restricted(group) = BoardKind::new(view.get_stored_board(board)) else {
-            return Ok(None);
+        let group = match BoardKind::new(view.get_stored_board(board)) {
+            BoardKind::Ordinary => return Ok(None),
+            BoardKind::Restricted(group) => group,
+            BoardKind::Unknown => {
+                return Err(view.get_board(board).err().unwrap_or(ReplicaError::BoardJoining(board)));
+            }
         };
         let cipher = keyring.get_cipher(group).ok_or_else(|| ReplicaError::BoardForbidden {
             board: Some(board),
@@ -213,15 +239,7 @@ impl WriteGuard {
         Ok(Some((group, cipher)))
     }
 
-    /// Like [`WriteGuard::find_group`], for a write with text or values. A device with a grant also refuses that
-    /// while the board may be restricted.
     fn find_cipher(&self, board: BoardId) -> Result<Option<&GroupCipher>> {
-        if let Some((view, keyring)) = &self.state
-            && keyring.has_grants()
-            && BoardKind::new(view.get_stored_board(board)) == BoardKind::Unknown
-        {
-            return Err(view.get_board(board).err().unwrap_or(ReplicaError::BoardJoining(board)));
-        }
         Ok(self.find_group(board)?.map(|(_, cipher)| cipher))
     }
 

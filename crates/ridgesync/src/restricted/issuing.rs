@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
 
 use super::cipher::GroupId;
-use super::keys::{Epoch, EpochKey};
+use super::keys::{FIRST_KEY_ID, GroupKey, KeyId};
 use super::statement::{GroupState, SignedStatement, Statement, collect_groups};
 use crate::files::replace_file;
 use crate::identity::{DeviceRecord, LockedAuthority, validate_name};
@@ -49,9 +49,10 @@ pub fn grant_access(
                 "access group {group:?} would have {member_count} devices, which exceeds the limit {MAX_GROUP_MEMBER_COUNT}"
             )));
         }
-        let lacks_key =
-            |device: &DeviceId| state.find_grant(*device).is_none_or(|(epoch, _)| *epoch < state.epoch);
-        file.add_grants(group, state.epoch, BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)))
+        list_latest_keys(&state).into_iter().try_for_each(|key_id| {
+            let lacks_key = |device: &DeviceId| !state.has_key_grant(*device, key_id);
+            file.add_grants(group, key_id, BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)))
+        })
     })
 }
 
@@ -83,6 +84,11 @@ pub fn withdraw_revoked_devices(fleet_directory: &Path, known: &[SignedNotice]) 
             .iter()
             .try_for_each(|(group, state)| file.rotate_key(group, state, &[]))
     })
+}
+
+/// The keys that together open every value of the group, as far as `state` knows.
+fn list_latest_keys(state: &GroupState) -> Vec<KeyId> {
+    Some(state.list_latest_rotations()).filter(|ids| !ids.is_empty()).unwrap_or_else(|| vec![FIRST_KEY_ID])
 }
 
 /// The statements of a locked fleet directory.
@@ -158,29 +164,30 @@ impl StatementFile {
         if withdrawn.is_empty() {
             return Ok(());
         }
-        let epoch = state.epoch.checked_add(1).ok_or_else(|| {
-            Error::InvalidArgument(format!(
-                "access group {group:?} has had the limit of {} rotations",
-                Epoch::MAX
-            ))
-        })?;
+        let key_id = std::iter::repeat_with(rand::random)
+            .find(|&id| id != FIRST_KEY_ID && !state.has_rotation(id))
+            .expect("the iterator is endless");
+        let derive_key = |id| GroupKey::derive(&self.authority.get_seed(), group, id);
+        let encrypt_key = |id| derive_key(key_id).encrypt_replaced_key(id, &derive_key(id));
+        let replaced = Vec::from_iter(list_latest_keys(state).into_iter().map(encrypt_key));
         for devices in withdrawn.chunks(DEVICES_PER_STATEMENT) {
             self.added.push(Statement::Withdrawal {
                 group: group.to_owned(),
-                epoch,
+                key_id,
+                replaced: replaced.clone(),
                 devices: devices.to_vec(),
             });
         }
-        self.add_grants(group, epoch, kept)
+        self.add_grants(group, key_id, kept)
     }
 
     fn add_grants(
         &mut self,
         group: &str,
-        epoch: Epoch,
+        key_id: KeyId,
         devices: impl IntoIterator<Item = DeviceId>,
     ) -> Result<()> {
-        let key = EpochKey::derive(&self.authority.get_seed(), group, epoch);
+        let key = GroupKey::derive(&self.authority.get_seed(), group, key_id);
         let wrap_key = |device: DeviceId| {
             let record = self.authority.find_record(device);
             if let Some(DeviceRecord { name, is_revoked: true, .. }) = record {
@@ -188,7 +195,7 @@ impl StatementFile {
             }
             let public_key =
                 record.and_then(|record| hex::decode(record.public_key.as_ref()?).ok()?.try_into().ok());
-            let wrapped = public_key.and_then(|public_key| key.wrap_for(public_key, group, epoch)).ok_or_else(|| {
+            let wrapped = public_key.and_then(|public_key| key.wrap_for(public_key, group, key_id)).ok_or_else(|| {
                 Error::InvalidArgument(format!(
                     "the register lacks the key of device {}, since a delegate or an earlier release has enrolled it; run \
                      `ridgesync enrollment certificate` on it, and give the output to `ridgesync enrollment register`",
@@ -199,7 +206,7 @@ impl StatementFile {
         };
         for keys in devices.into_iter().map(wrap_key).collect::<Result<Vec<_>>>()?.chunks(KEYS_PER_STATEMENT)
         {
-            self.added.push(Statement::Grant { group: group.to_owned(), epoch, keys: keys.to_vec() });
+            self.added.push(Statement::Grant { group: group.to_owned(), key_id, keys: keys.to_vec() });
         }
         Ok(())
     }

@@ -14,6 +14,8 @@ use crate::DiskStore;
 #[derive(Debug, Default)]
 pub(super) struct Keyring {
     names: BTreeMap<GroupId, String>,
+    /// Each list is ascending.
+    members: BTreeMap<GroupId, Vec<DeviceId>>,
     /// Of the groups whose grant the device has.
     ciphers: BTreeMap<GroupId, GroupCipher>,
 }
@@ -23,7 +25,7 @@ pub(super) struct Keyring {
 pub(super) enum BoardKind {
     Ordinary,
     Restricted(GroupId),
-    /// Neither its name nor a value has arrived.
+    /// Its id has the marker of a restricted board, and neither its name nor a value has arrived.
     Unknown,
 }
 
@@ -32,12 +34,15 @@ impl Keyring {
         let mut keyring = Self::default();
         for (name, state) in collect_groups(statements.iter()) {
             let group = GroupId::new(&name);
-            if let Some((epoch, wrapped)) = state.find_grant(device) {
-                match wrapped.unwrap_with(seed, &name, *epoch) {
-                    Some(key) => drop(keyring.ciphers.insert(group, GroupCipher::new(group, *epoch, key))),
-                    None => tracing::warn!(group = name, "the grant is for another key than this device's"),
+            if state.is_member(device) {
+                let keys = state.collect_keys(device, |id, wrapped| wrapped.unwrap_with(seed, &name, id));
+                let latest_ids = state.select_latest_keys(&keys.keys().copied().collect());
+                match keys.is_empty() {
+                    true => tracing::warn!(group = name, "the grant is for another key than this device's"),
+                    false => drop(keyring.ciphers.insert(group, GroupCipher::new(group, keys, &latest_ids))),
                 }
             }
+            keyring.members.insert(group, state.list_members());
             keyring.names.insert(group, name);
         }
         keyring
@@ -51,19 +56,26 @@ impl Keyring {
         self.names.get(&group).cloned().unwrap_or_else(|| group.to_string())
     }
 
-    pub fn has_grants(&self) -> bool {
-        !self.ciphers.is_empty()
+    pub fn is_member(&self, group: GroupId, device: DeviceId) -> bool {
+        self.members.get(&group).is_some_and(|members| members.binary_search(&device).is_ok())
     }
 
     pub fn has_same_keys(&self, other: &Self) -> bool {
-        let get_key = |(group, cipher): (&GroupId, &GroupCipher)| (*group, cipher.get_epoch());
-        self.ciphers.iter().map(get_key).eq(other.ciphers.iter().map(get_key))
+        self.ciphers.keys().eq(other.ciphers.keys())
+            && self
+                .ciphers
+                .values()
+                .zip(other.ciphers.values())
+                .all(|(left, right)| left.has_same_keys(right))
     }
 }
 
 impl BoardKind {
-    /// The first name of a restricted board is sealed, and so is each of its values.
-    pub fn new(StoredBoard { first_name, slots }: StoredBoard<'_>) -> Self {
+    /// The id of a restricted board has a marker. Its first name is sealed, and so is each of its values.
+    pub fn new(StoredBoard { id, first_name, slots }: StoredBoard<'_>) -> Self {
+        if !id.has_restricted_marker() {
+            return Self::Ordinary;
+        }
         let group =
             first_name.map(|name| GroupId::parse(name.as_bytes())).or_else(|| find_first_group(slots?));
         group.map_or(Self::Unknown, |group| group.map_or(Self::Ordinary, Self::Restricted))
@@ -78,7 +90,7 @@ pub(crate) fn ingest_notices(
     now: Time,
 ) -> Result<(), StoreError> {
     let is_named =
-        notices.iter().filter_map(Statement::parse).any(|statement| statement.names_device(device));
+        notices.iter().filter_map(Statement::parse).any(|statement| statement.may_concern_device(device));
     let earlier = is_named.then(|| list_granted_groups(replica, device));
     replica.ingest(Delivery::Notices(notices), now)?;
     let Some(earlier) = earlier else { return Ok(()) };
@@ -96,11 +108,7 @@ pub(crate) fn ingest_notices(
 
 fn list_granted_groups(replica: &Replica<DiskStore>, device: DeviceId) -> Vec<GroupId> {
     let groups = collect_groups(replica.get_staged_statements().iter());
-    groups
-        .iter()
-        .filter(|(_, state)| state.find_grant(device).is_some())
-        .map(|(name, _)| GroupId::new(name))
-        .collect()
+    groups.iter().filter(|(_, state)| state.is_member(device)).map(|(name, _)| GroupId::new(name)).collect()
 }
 
 /// The group of the first value of an item on `slots`, if there is one.

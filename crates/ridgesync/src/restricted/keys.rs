@@ -1,7 +1,7 @@
-//! The keys of a group's epochs, and their encryption for one device.
+//! The keys of a group, and their encryption for one device.
 //!
-//! The key of an epoch is the hash of the next one's (key regression), and the last one is derived from the authority's
-//! key. So one key opens all earlier values, and the fleet directory stores no further secret.
+//! Each key is derived from the authority's and from its id, so the fleet directory stores no further secret. A rotation
+//! publishes the keys that it replaces under the new one, so the latest keys open all earlier values.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use hpke::aead::ChaCha20Poly1305;
@@ -12,28 +12,52 @@ use ring::digest::{SHA512, digest};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
 
-/// Counts the rotations of a group's key.
-pub(super) type Epoch = u16;
+/// Names a key of a group. A rotation draws it at random, since a restored fleet directory would repeat a counter.
+pub(super) type KeyId = u32;
 
-/// The secret of one epoch of one group.
+/// The key before any rotation.
+pub(super) const FIRST_KEY_ID: KeyId = 0;
+
+/// One secret of one group.
 #[derive(Clone, PartialEq)]
-pub(super) struct EpochKey([u8; 32]);
+pub(super) struct GroupKey([u8; 32]);
 
-/// An [`EpochKey`] that only one device can decrypt: HPKE (RFC 9180) to the X25519 form of its certificate's key.
+/// A [`GroupKey`] that only one device can decrypt: HPKE (RFC 9180) to the X25519 form of its certificate's key.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct WrappedKey {
     encapsulated_key: [u8; 32],
     ciphertext: Vec<u8>,
 }
 
-impl EpochKey {
-    pub fn derive(authority_seed: &[u8; 32], group: &str, epoch: Epoch) -> Self {
-        let last = Self(*authority_seed).derive_secret(&format!("ridgesync access group 1\0{group}"));
-        (epoch..Epoch::MAX).fold(Self(last), |key, _| key.derive_previous())
+/// A [`GroupKey`] that only the holders of the key which replaces it can decrypt.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ReplacedKey {
+    pub id: KeyId,
+    ciphertext: [u8; 32],
+}
+
+impl GroupKey {
+    pub fn derive(authority_seed: &[u8; 32], group: &str, id: KeyId) -> Self {
+        Self(Self(*authority_seed).derive_secret(&format!("ridgesync access group 2\0{id}\0{group}")))
     }
 
-    pub fn derive_previous(&self) -> Self {
-        Self(self.derive_secret("previous epoch"))
+    /// A key that only a holder of both can derive.
+    pub fn combine_with(&self, other: &Self) -> Self {
+        Self(self.derive_secret(&format!("combination {}", hex::encode(other.0))))
+    }
+
+    pub fn encrypt_replaced_key(&self, id: KeyId, key: &Self) -> ReplacedKey {
+        ReplacedKey { id, ciphertext: self.apply_keystream(id, key.0) }
+    }
+
+    pub fn decrypt_replaced_key(&self, replaced: &ReplacedKey) -> Self {
+        Self(self.apply_keystream(replaced.id, replaced.ciphertext))
+    }
+
+    /// Each keystream encrypts only the key `id`, and the authority's signature protects the result.
+    fn apply_keystream(&self, id: KeyId, bytes: [u8; 32]) -> [u8; 32] {
+        let keystream = self.derive_secret(&format!("replaced key {id}"));
+        std::array::from_fn(|index| bytes[index] ^ keystream[index])
     }
 
     /// An independent secret for each `purpose`.
@@ -43,10 +67,10 @@ impl EpochKey {
     }
 
     /// Returns `None` unless `public_key` is a valid Ed25519 key.
-    pub fn wrap_for(&self, public_key: [u8; 32], group: &str, epoch: Epoch) -> Option<WrappedKey> {
+    pub fn wrap_for(&self, public_key: [u8; 32], group: &str, id: KeyId) -> Option<WrappedKey> {
         let point = CompressedEdwardsY(public_key).decompress()?.to_montgomery();
         let recipient = Deserializable::from_bytes(point.as_bytes()).ok()?;
-        let info = encode_info(group, epoch);
+        let info = encode_info(group, id);
         let (encapsulated_key, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, Kem>(
             &OpModeS::Base,
             &recipient,
@@ -61,20 +85,20 @@ impl EpochKey {
 
 impl WrappedKey {
     /// `seed` is that of the device's Ed25519 key. The first half of its SHA-512 is the scalar (RFC 8032).
-    pub fn unwrap_with(&self, seed: &[u8; 32], group: &str, epoch: Epoch) -> Option<EpochKey> {
+    pub fn unwrap_with(&self, seed: &[u8; 32], group: &str, id: KeyId) -> Option<GroupKey> {
         let private_key = Deserializable::from_bytes(&digest(&SHA512, seed).as_ref()[..32]).ok()?;
         let key = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>(
             &OpModeR::Base,
             &private_key,
             &Deserializable::from_bytes(&self.encapsulated_key).ok()?,
-            &encode_info(group, epoch),
+            &encode_info(group, id),
             &self.ciphertext,
             &[],
         );
-        Some(EpochKey(key.ok()?.try_into().ok()?))
+        Some(GroupKey(key.ok()?.try_into().ok()?))
     }
 }
 
-fn encode_info(group: &str, epoch: Epoch) -> Vec<u8> {
-    format!("ridgesync grant 1\0{group}\0{epoch}").into_bytes()
+fn encode_info(group: &str, id: KeyId) -> Vec<u8> {
+    format!("ridgesync grant 1\0{group}\0{id}").into_bytes()
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use ridgesync_core::{DeviceId, Statements};
 
-pub use self::cipher::{MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH};
+pub use self::cipher::{MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH, create_sealed_placeholder};
 pub(crate) use self::guard::WriteGuard;
 pub use self::issuing::{MAX_GROUP_MEMBER_COUNT, grant_access, withdraw_access, withdraw_revoked_devices};
 use self::keyring::Keyring;

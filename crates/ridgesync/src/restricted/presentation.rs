@@ -7,7 +7,10 @@ use std::sync::Arc;
 
 use imbl::ordmap::DiffItem;
 use ridgesync_core::items::{BoardMap, BoardState, Operation, Slot, Value, ValueRef};
-use ridgesync_core::{AlertCursor, AlertInfo, BoardId, Presentation, Restriction, StoredBoard, View};
+use ridgesync_core::{
+    AlertCursor, AlertInfo, BoardId, DeviceId, Presentation, ReplicaError, ReplicaStatus, Restriction,
+    StoredBoard, View,
+};
 
 use super::BoardAccess;
 use super::cipher::{GroupCipher, GroupId};
@@ -81,6 +84,20 @@ impl BoardAccess {
         changed.into_iter().filter(|alert| alert.is_removed).chain(hidden).chain(listed).collect()
     }
 
+    /// Makes `status`, which is that of the stored `view`, count the active boards as the list of boards has them.
+    pub(crate) fn present_status(&self, view: &View, mut status: ReplicaStatus) -> ReplicaStatus {
+        let presented = self.present_text_only(view.clone());
+        for error in view.boards().keys().filter_map(|&board| presented.check_access(board).err()) {
+            status.active_board_count -= 1;
+            if let ReplicaError::BoardJoining(board) = error {
+                status.joining_board_count += 1;
+                status.joining_boards.push(board);
+            }
+        }
+        status.joining_boards.sort_unstable();
+        status
+    }
+
     fn build_view(&self, view: View, select: fn(&BoardCache) -> &BoardMap) -> View {
         let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
         let (view, mut cache) = (view.with_presentation(None), self.boards.lock());
@@ -119,9 +136,11 @@ impl BoardCache {
         self.permitted.remove(&board);
         self.unnamed_ids.remove(&board);
         let Some(slots) = view.boards().get(&board) else { return };
-        self.unnamed_ids.extend(stored.first_name.is_none().then_some(board));
+        self.unnamed_ids
+            .extend((stored.first_name.is_none() && board.has_restricted_marker()).then_some(board));
         let presented = match BoardKind::new(stored) {
-            BoardKind::Ordinary | BoardKind::Unknown => slots.clone(),
+            BoardKind::Ordinary => slots.clone(),
+            BoardKind::Unknown => return,
             BoardKind::Restricted(group) => {
                 let Some(cipher) = self.keyring.get_cipher(group) else { return };
                 self.decrypted_ids.insert(board);
@@ -142,6 +161,14 @@ impl Presentation for ClientPresentation {
         let BoardKind::Restricted(group) = BoardKind::new(board) else { return None };
         let is_forbidden = self.keyring.get_cipher(group).is_none();
         Some(Restriction { access_group: self.keyring.get_name(group), is_forbidden })
+    }
+
+    fn is_group_unknown(&self, board: StoredBoard<'_>) -> bool {
+        BoardKind::new(board) == BoardKind::Unknown
+    }
+
+    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId) -> bool {
+        matches!(BoardKind::new(board), BoardKind::Restricted(group) if !self.keyring.is_member(group, device))
     }
 
     fn present_value(&self, value: Value) -> Option<Value> {

@@ -1,21 +1,21 @@
 //! The authority's statements on access groups, and the membership that a set of them gives.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keys::{Epoch, WrappedKey};
+use super::keys::{GroupKey, KeyId, ReplacedKey, WrappedKey};
 use crate::{Error, Result};
 
 /// The content of a [`Notice::Statement`] after its bucket. A device ignores one that it cannot decode.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Statement {
-    /// Gives each of `keys`' devices the key of `epoch`, and so all earlier ones.
-    Grant { group: String, epoch: Epoch, keys: Vec<(DeviceId, WrappedKey)> },
-    /// Ends the grants of `devices` that precede `epoch`.
-    Withdrawal { group: String, epoch: Epoch, devices: Vec<DeviceId> },
+    /// Gives each of `keys`' devices the key `key_id`, and so all that it has replaced.
+    Grant { group: String, key_id: KeyId, keys: Vec<(DeviceId, WrappedKey)> },
+    /// Replaces keys by `key_id`. Each of `devices` is no member until a grant gives it that key.
+    Withdrawal { group: String, key_id: KeyId, replaced: Vec<ReplacedKey>, devices: Vec<DeviceId> },
 }
 
 /// An access group, as far as its statements have reached this device.
@@ -45,9 +45,10 @@ pub struct SignedStatement {
 /// What the statements of one group add up to, in any order.
 #[derive(Debug, Default)]
 pub(super) struct GroupState {
-    pub epoch: Epoch,
-    grants: BTreeMap<DeviceId, (Epoch, WrappedKey)>,
-    withdrawals: BTreeMap<DeviceId, Epoch>,
+    grants: BTreeMap<DeviceId, BTreeMap<KeyId, WrappedKey>>,
+    withdrawals: BTreeMap<DeviceId, BTreeSet<KeyId>>,
+    /// The keys that the key of each rotation replaces.
+    rotations: BTreeMap<KeyId, Vec<ReplacedKey>>,
 }
 
 impl Statement {
@@ -65,27 +66,89 @@ impl Statement {
         }
     }
 
-    pub fn names_device(&self, device: DeviceId) -> bool {
+    pub fn may_concern_device(&self, device: DeviceId) -> bool {
         match self {
             Self::Grant { keys, .. } => keys.iter().any(|(member, _)| *member == device),
-            Self::Withdrawal { devices, .. } => devices.contains(&device),
+            // The keys that it replaces can include one that withdrew `device`.
+            Self::Withdrawal { .. } => true,
         }
     }
 }
 
 impl GroupState {
-    /// The latest grant of `device`, unless that is withdrawn.
-    pub fn find_grant(&self, device: DeviceId) -> Option<&(Epoch, WrappedKey)> {
-        self.grants.get(&device).filter(|(epoch, _)| Some(epoch) >= self.withdrawals.get(&device))
+    /// Whether `device` has a grant, and has been given the key of each of its withdrawals. A rotation that was issued
+    /// without knowledge of a withdrawal does not replace that key, so it cannot undo the withdrawal.
+    pub fn is_member(&self, device: DeviceId) -> bool {
+        self.has_had_grant(device)
+            && self.withdrawals.get(&device).is_none_or(|ids| ids.is_subset(&self.collect_key_ids(device)))
     }
 
     pub fn has_had_grant(&self, device: DeviceId) -> bool {
         self.grants.contains_key(&device)
     }
 
+    pub fn has_key_grant(&self, device: DeviceId, id: KeyId) -> bool {
+        self.grants.get(&device).is_some_and(|grants| grants.contains_key(&id))
+    }
+
+    pub fn has_rotation(&self, id: KeyId) -> bool {
+        self.rotations.contains_key(&id)
+    }
+
     /// Ascending.
     pub fn list_members(&self) -> Vec<DeviceId> {
-        self.grants.keys().copied().filter(|&device| self.find_grant(device).is_some()).collect()
+        self.grants.keys().copied().filter(|&device| self.is_member(device)).collect()
+    }
+
+    /// The keys of rotations that no other has replaced, ascending. It is empty before the first rotation.
+    pub fn list_latest_rotations(&self) -> Vec<KeyId> {
+        self.select_latest_keys(&self.rotations.keys().copied().collect())
+    }
+
+    /// Those of `ids` that no other of them replaces directly, ascending.
+    pub fn select_latest_keys(&self, ids: &BTreeSet<KeyId>) -> Vec<KeyId> {
+        let replaced = ids.iter().flat_map(|&id| self.list_replaced_keys(id)).map(|replaced| replaced.id);
+        ids.difference(&replaced.collect()).copied().collect()
+    }
+
+    /// The keys of the grants of `device` that `unwrap_key` opens, and all that those have replaced.
+    pub fn collect_keys(
+        &self,
+        device: DeviceId,
+        unwrap_key: impl Fn(KeyId, &WrappedKey) -> Option<GroupKey>,
+    ) -> BTreeMap<KeyId, GroupKey> {
+        let Some(grants) = self.grants.get(&device) else { return BTreeMap::new() };
+        let latest = self.select_latest_keys(&self.collect_key_ids(device));
+        let unwrapped = latest.into_iter().filter_map(|id| Some((id, unwrap_key(id, grants.get(&id)?)?)));
+        self.add_replaced_keys(unwrapped.collect(), GroupKey::decrypt_replaced_key)
+    }
+
+    /// The keys that `device` can decrypt.
+    fn collect_key_ids(&self, device: DeviceId) -> BTreeSet<KeyId> {
+        let granted = self.grants.get(&device).into_iter().flat_map(BTreeMap::keys).map(|&id| (id, ()));
+        self.add_replaced_keys(granted.collect(), |(), _| ()).into_keys().collect()
+    }
+
+    /// `pending`, and each key that one of them has replaced, also indirectly.
+    fn add_replaced_keys<T>(
+        &self,
+        mut pending: Vec<(KeyId, T)>,
+        decrypt: impl Fn(&T, &ReplacedKey) -> T,
+    ) -> BTreeMap<KeyId, T> {
+        let mut keys = BTreeMap::new();
+        while let Some((id, key)) = pending.pop() {
+            keys.entry(id).or_insert_with(|| {
+                pending.extend(
+                    self.list_replaced_keys(id).map(|replaced| (replaced.id, decrypt(&key, replaced))),
+                );
+                key
+            });
+        }
+        keys
+    }
+
+    fn list_replaced_keys(&self, id: KeyId) -> impl Iterator<Item = &ReplacedKey> {
+        self.rotations.get(&id).into_iter().flatten()
     }
 }
 
@@ -112,21 +175,18 @@ pub(super) fn collect_groups<'a>(
 ) -> BTreeMap<String, GroupState> {
     let mut groups = BTreeMap::<_, GroupState>::new();
     for statement in statements.into_iter().filter_map(Statement::parse) {
-        let (Statement::Grant { group, epoch, .. } | Statement::Withdrawal { group, epoch, .. }) = &statement;
-        let (state, epoch) = (groups.entry(group.clone()).or_default(), *epoch);
-        state.epoch = state.epoch.max(epoch);
         match statement {
-            Statement::Grant { keys, .. } => {
+            Statement::Grant { group, key_id, keys } => {
+                let state = groups.entry(group).or_default();
                 for (device, key) in keys {
-                    if state.grants.get(&device).is_none_or(|(latest, _)| *latest < epoch) {
-                        state.grants.insert(device, (epoch, key));
-                    }
+                    state.grants.entry(device).or_default().insert(key_id, key);
                 }
             }
-            Statement::Withdrawal { devices, .. } => {
+            Statement::Withdrawal { group, key_id, replaced, devices } => {
+                let state = groups.entry(group).or_default();
+                state.rotations.insert(key_id, replaced);
                 for device in devices {
-                    let latest = state.withdrawals.entry(device).or_default();
-                    *latest = epoch.max(*latest);
+                    state.withdrawals.entry(device).or_default().insert(key_id);
                 }
             }
         }
@@ -141,9 +201,9 @@ pub(crate) fn list_access_groups<'a>(
 ) -> Vec<AccessGroup> {
     let describe_group = |(name, state): (String, GroupState)| AccessGroup {
         name,
-        epoch: state.epoch,
+        epoch: state.rotations.len().try_into().unwrap_or(u16::MAX),
         members: state.list_members(),
-        is_granted: state.find_grant(device).is_some(),
+        is_granted: state.is_member(device),
     };
     collect_groups(statements).into_iter().map(describe_group).collect()
 }

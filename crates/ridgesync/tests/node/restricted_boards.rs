@@ -189,3 +189,44 @@ async fn history_lists_a_concurrent_value_as_lost_only_if_it_differs() {
         assert_eq!(changes.iter().flat_map(|change| &change.lost).count(), expected_count, "{changes:?}");
     }
 }
+
+/// Each rotation gives its key to the device that the other withdraws.
+#[tokio::test(flavor = "multi_thread")]
+async fn withdrawals_from_copies_of_the_fleet_directory_both_hold_until_a_later_grant() {
+    let fleet = Fleet::new();
+    let (directory, copy) = (fleet.get_path("fleet"), fleet.get_path("copy"));
+    let (medic, first, second) =
+        (fleet.start("medic").await, fleet.start("first").await, fleet.start("second").await);
+    let devices = [&medic, &first, &second].map(|node| node.info().device);
+    let grants = grant_access(&directory, "medical", &devices, &[]).unwrap();
+    medic.submit_notices(grants.clone()).await.unwrap();
+    let board = medic.create_board_in_group("Ward", Some("medical".into()), None).await.unwrap();
+    copy_directory(&directory, &copy);
+    let rotations = [(&directory, devices[1]), (&copy, devices[2])]
+        .map(|(path, device)| withdraw_access(path, "medical", &[device], &grants).unwrap());
+    for (index, statements) in rotations.iter().enumerate() {
+        medic.submit_notices(statements.clone()).await.unwrap();
+        medic.commit(vec![build_create(board, format!("p{index}"), "secret".into())], None).await.unwrap();
+    }
+    assert_eq!(medic.list_access_groups()[0].members, [devices[0]]);
+
+    // Each device has only the statements that leave it a member, as if its software ignored the others.
+    let stored = medic.view().with_presentation(None).boards()[&board].get_item(board, "p1").unwrap();
+    for (node, statements) in [(&first, &rotations[1]), (&second, &rotations[0])] {
+        node.submit_notices([&grants[..], statements].concat()).await.unwrap();
+        let own_board = node.create_board_in_group("Own", Some("medical".into()), None).await.unwrap();
+        let mut value = stored.fields["note"].clone();
+        node.view().present_values(own_board, [&mut value]);
+        assert_eq!(value, "\u{fffd}".into());
+    }
+
+    let statements = grant_access(&copy, "medical", &[devices[1]], &medic.list_statements()).unwrap();
+    medic.submit_notices(statements).await.unwrap();
+    assert_eq!(medic.list_access_groups()[0].members, devices[..2]);
+    let statements = withdraw_access(&copy, "medical", &[devices[0]], &medic.list_statements()).unwrap();
+    medic.submit_notices(statements).await.unwrap();
+    first.change_replica_set(vec![board], Vec::new()).await.unwrap();
+    sync_nodes(&first, &medic).await;
+    let notes = Vec::from_iter(read_items(&first).into_iter().map(|(.., fields)| fields["note"].clone()));
+    assert_eq!(notes, ["secret".into(), "secret".into()]);
+}

@@ -1,5 +1,6 @@
 //! The ids that one run of a device allocates.
 
+use crate::items::SEALED_PREFIX;
 use crate::state::State;
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, DotSet, WriterId};
@@ -15,7 +16,8 @@ pub struct Author {
     writer: Option<WriterId>,
     /// The highest writer of this run whose commit has failed.
     failed_writer: Option<WriterId>,
-    next_board_counter: u64,
+    /// For ordinary boards and for restricted ones, so that the ids of each kind are consecutive.
+    next_board_counters: [u64; 2],
     is_passive: bool,
 }
 
@@ -28,10 +30,10 @@ impl Author {
             draw_count: 0,
             writer: None,
             failed_writer: None,
-            next_board_counter: 0,
+            next_board_counters: [0; 2],
             is_passive: false,
         };
-        author.next_board_counter = author.draw_random();
+        author.next_board_counters = [author.draw_random(); 2];
         author
     }
 
@@ -77,10 +79,12 @@ impl Author {
         }
     }
 
-    pub fn allocate_board_id(&mut self, state: &State) -> BoardId {
+    pub fn allocate_board_id(&mut self, state: &State, first_name: &str) -> BoardId {
+        let is_restricted = first_name.starts_with(SEALED_PREFIX);
+        let counter = &mut self.next_board_counters[usize::from(is_restricted)];
         loop {
-            self.next_board_counter = self.next_board_counter.wrapping_add(1);
-            let board = BoardId::new(state.device(), self.next_board_counter);
+            *counter = counter.wrapping_add(1);
+            let board = BoardId::with_restriction(state.device(), *counter, is_restricted);
             if !state.directory().boards().contains(board) {
                 return board;
             }

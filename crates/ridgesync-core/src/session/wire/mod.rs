@@ -331,7 +331,7 @@ pub(super) enum Request {
     Entries(Entries),
     /// Asks for the labels of these boards, or else of those outside the directory of the requester's inventory.
     Names(Option<SetRef<BoardSet>>),
-    /// Asks for the labels of those of these boards that have been renamed.
+    /// Asks for the labels of those of these boards that have been renamed or reopened.
     Renames(SetRef<BoardSet>),
     /// Asks for those of these slices that the peer covers.
     Slices(Slices),

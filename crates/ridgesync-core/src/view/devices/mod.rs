@@ -191,7 +191,11 @@ impl View {
                 holders.unconfirmed.push(device);
                 continue;
             }
-            if boards.intersection(&touched).is_empty() {
+            let held = boards.intersection(&touched);
+            if held.is_empty() {
+                continue;
+            } else if held.iter().all(|board| self.is_forbidden_on(board, device)) {
+                holders.unconfirmed.push(device);
                 continue;
             }
             let archive_time = stored
