@@ -10,7 +10,11 @@ fn a_driver_carries_a_file_to_the_archive_and_its_reply_back() {
     let (archive, crew, medic) =
         (fleet.start_device("hq", &["--archive"]), fleet.start_tablet("crew"), fleet.start_tablet("medic"));
     ["Tasks", "Supplies"].into_iter().for_each(|name| _ = archive.run(&["board", "create", name]));
-    [&crew, &medic].into_iter().for_each(|tablet| tablet.join_boards(&archive, &["Tasks", "Supplies"]));
+    medic.join_boards(&archive, &["Tasks", "Supplies"]);
+    // A file may lack a board that only its creator has written on.
+    medic.run(&["item", "create", "hose", "--board", "Supplies", "title=Hose"]);
+    medic.sync_with(&archive);
+    crew.join_boards(&archive, &["Tasks", "Supplies"]);
     medic.run(&["item", "create", "line", "--board", "Tasks", "title=Cut line"]);
     medic.sync_with(&archive);
     crew.run(&["item", "create", "pump", "--board", "Supplies", "title=Pump"]);
