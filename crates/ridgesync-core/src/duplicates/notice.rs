@@ -42,8 +42,7 @@ pub enum Notice {
         /// The highest index.
         last: DeviceId,
     },
-    /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes. The first selects one
-    /// of [`Notice::BUCKET_COUNT`] buckets. A session sends each bucket that differs whole, so issue many into few.
+    /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes.
     Statement(Arc<[u8]>),
     /// The author of an entry that is listed among copies knows its `request_id`. Entries with different extensions are no copies of
     /// each other, although they have one request hash.
@@ -58,9 +57,6 @@ pub enum Notice {
 impl Notice {
     /// The most entries in one write-off.
     pub const MAX_WRITE_OFF_COUNT: u32 = 1_000_000;
-
-    /// The buckets by which peers compare their notices.
-    pub const BUCKET_COUNT: usize = 64;
 
     /// The longest statement.
     pub const MAX_STATEMENT_LENGTH: usize = 4096;

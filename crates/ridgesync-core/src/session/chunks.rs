@@ -1,4 +1,4 @@
-//! Splits a long response into chunks, so that its transfer resumes in a later session.
+//! Splits a long response or batch of notices into chunks, so that its transfer resumes in a later session.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -32,20 +32,22 @@ pub(super) fn split_response(
     if response.get_frame().is_none_or(|frame| frame.as_bytes().len() <= max_length) {
         return vec![response];
     }
-    let bytes = serialize(&response);
-    let hash = xxh3_64(&bytes);
+    split_bytes(&serialize(&response), partial_frames).into_iter().map(Response::Chunk).collect()
+}
+
+/// Returns the nonempty `bytes` as chunks, without the part that the peer announced in `partial_frames`.
+pub(super) fn split_bytes(bytes: &[u8], partial_frames: &[(u64, u32)]) -> Vec<Chunk> {
+    let hash = xxh3_64(bytes);
     let known = partial_frames.iter().filter(|(known, _)| *known == hash).max();
     let known_length = known.map_or(0, |(_, length)| *length as usize);
     let start = known_length.min(bytes.len() - 1);
     let find_end =
         |offset: usize| bytes.len().min(offset + (offset - start).clamp(CHUNK_LENGTHS.0, CHUNK_LENGTHS.1));
-    let create_chunk = |offset: usize| {
-        Response::Chunk(Chunk {
-            hash,
-            total_length: bytes.len() as u32,
-            offset: offset as u32,
-            bytes: bytes[offset..find_end(offset)].to_vec(),
-        })
+    let create_chunk = |offset: usize| Chunk {
+        hash,
+        total_length: bytes.len() as u32,
+        offset: offset as u32,
+        bytes: bytes[offset..find_end(offset)].to_vec(),
     };
     let offsets = std::iter::successors(Some(start), |offset| Some(find_end(*offset)));
     offsets.take_while(|offset| *offset < bytes.len()).map(create_chunk).collect()
@@ -67,7 +69,8 @@ pub(super) struct Reassembly {
     resumable: Vec<(CacheKey, Option<Part>)>,
     /// Those of these parts that are no longer stored. The peer may still continue them in this session.
     obsolete_hashes: BTreeSet<u64>,
-    current: BTreeMap<Stream, Part>,
+    /// Notices have no stream, and are the most urgent.
+    current: BTreeMap<Option<Stream>, Part>,
     /// The hash and the length of the part that this session has stored under those keys.
     saved: Option<(u64, usize)>,
     /// The same two for `UNARCHIVED`, whose chunks can alternate with those of a more urgent stream.
@@ -114,8 +117,27 @@ impl Reassembly {
         response: Response,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<Option<Response>, DecodeError> {
+        let Response::Chunk(chunk) = response else {
+            self.current.remove(&Some(stream));
+            return Ok(Some(response));
+        };
+        let Some(bytes) = self.insert_chunk(Some(stream), chunk, deliveries)? else { return Ok(None) };
+        let response: Response = deserialize(&bytes)?;
+        response
+            .get_frame()
+            .is_some()
+            .then_some(Some(response))
+            .ok_or(DecodeError::Malformed("chunks hold no frame"))
+    }
+
+    /// Returns the bytes that `chunk` completes.
+    pub fn insert_chunk(
+        &mut self,
+        stream: Option<Stream>,
+        chunk: Chunk,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Result<Option<Vec<u8>>, DecodeError> {
         let current = self.current.remove(&stream);
-        let Response::Chunk(chunk) = response else { return Ok(Some(response)) };
         let has_hash = |(known, _): &Part| *known == chunk.hash;
         let known = current.filter(has_hash).or_else(|| self.find_longest_part(chunk.hash).cloned());
         let mut bytes = known.map(|(_, bytes)| bytes).unwrap_or_default();
@@ -144,12 +166,7 @@ impl Reassembly {
         if xxh3_64(&bytes) != chunk.hash {
             return Err(DecodeError::Malformed("chunks do not match their hash"));
         }
-        let response: Response = deserialize(&bytes)?;
-        response
-            .get_frame()
-            .is_some()
-            .then_some(Some(response))
-            .ok_or(DecodeError::Malformed("chunks hold no frame"))
+        Ok(Some(bytes))
     }
 
     /// Stores the most urgent part and that of `UNARCHIVED`, if they have grown enough to be worth rewriting.
@@ -158,7 +175,7 @@ impl Reassembly {
         if record_growth(&mut self.saved, part) {
             deliveries.extend(self.resumable.iter().map(|(key, _)| key.store_value(part)));
         }
-        if let Some(part) = self.current.get(&UNARCHIVED).filter(|_| stream != UNARCHIVED)
+        if let Some(part) = self.current.get(&Some(UNARCHIVED)).filter(|_| stream != Some(UNARCHIVED))
             && record_growth(&mut self.saved_carried, part)
         {
             deliveries.push(self.carried.0.store_value(part));

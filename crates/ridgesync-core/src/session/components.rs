@@ -81,6 +81,7 @@ impl Components {
         opening: Opening,
         reassembly: Reassembly,
         alerts: AlertExchange,
+        notices: NoticeExchange,
         lexicons: LexiconExchange,
     ) -> Self {
         Self {
@@ -90,7 +91,7 @@ impl Components {
             alerts,
             attachments: None,
             unread_statement_count: 0,
-            notices: NoticeExchange::default(),
+            notices,
             lexicons,
             crew: CrewRole::default(),
             fetch: Fetch::default(),
@@ -160,7 +161,12 @@ impl Components {
             },
             Message::Lexicon(message) => self.lexicons.receive_message(message, inputs, channel)?,
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
-            Message::NoticeSummary(summary) => self.notices.receive_summary(summary)?,
+            Message::NoticeChunk(chunk) => {
+                if let Some(bytes) = self.reassembly.insert_chunk(None, chunk, &mut channel.deliveries)? {
+                    self.notices.receive_batch(&bytes, channel)?
+                }
+            }
+            Message::NoticeRanges(ranges) => self.notices.receive_ranges(ranges)?,
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;

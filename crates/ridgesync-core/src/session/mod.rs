@@ -55,6 +55,7 @@ use self::lexicons::LexiconExchange;
 use self::lifecycle::LifecycleEvent;
 use self::link::Link;
 pub use self::mover_names::DeviceNames;
+use self::notices::NoticeExchange;
 use self::opening::Opening;
 pub use self::redial::{RedialSchedule, ReplayBuffer, UnansweredProbe};
 use self::sets::Encoding;
@@ -103,9 +104,14 @@ impl Session {
         channel.link.earlier_meter = hub.get_partial_measurement(config.peer);
         let reassembly = Reassembly::load(context.store, config.peer, state.role().is_archive());
         let inputs = create_inputs(&config, &hub, context);
-        let alerts = AlertExchange::new(&inputs);
-        let opening =
-            Opening::start(&inputs, &reassembly.list_partial_frames(), alerts.get_positions(), &mut channel);
+        let (alerts, notices) = (AlertExchange::new(&inputs), NoticeExchange::new(&inputs));
+        let opening = Opening::start(
+            &inputs,
+            &reassembly.list_partial_frames(),
+            alerts.get_positions(),
+            notices.get_digest(),
+            &mut channel,
+        );
         let lexicons = LexiconExchange::start(&inputs, &mut channel);
         if !state.role().is_archive() {
             let SessionConfig { peer, is_peer_archive, .. } = config;
@@ -120,7 +126,7 @@ impl Session {
             scheduler.durations = tuning.turns;
             scheduler.insert_link(hub.id, link, now_ms);
         }
-        let components = Components::new(channel, opening, reassembly, alerts, lexicons);
+        let components = Components::new(channel, opening, reassembly, alerts, notices, lexicons);
         Self { config, hub, components, input: Vec::new() }
     }
 

@@ -3,8 +3,6 @@
 use super::alerts::AlertPositions;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
-
-use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
 use crate::store::peer_cache::CacheKey;
@@ -32,6 +30,7 @@ impl Opening {
         inputs: &Inputs<'_>,
         partial_frames: &[(u64, u32)],
         alert_positions: Option<AlertPositions>,
+        notice_digest: u64,
         channel: &mut Channel,
     ) -> Self {
         let Inputs { state, config, now, .. } = *inputs;
@@ -45,7 +44,7 @@ impl Opening {
             relay: inputs.is_relaying(),
             is_courier: config.is_courier,
             declared_class: config.into(),
-            notice_digest: compute_notice_digest(state),
+            notice_digest,
             partial_frame: partial_frames.first().copied(),
             time_s: now.wall_s,
             alert_positions,

@@ -18,6 +18,7 @@ mod links;
 mod long_steps;
 mod malformed;
 mod names;
+mod notices;
 mod random_chains;
 mod rebases;
 mod recoveries;

@@ -25,8 +25,6 @@ pub const MAX_GROUP_MEMBER_COUNT: usize = 1000;
 /// Statements stay below 1 kB, so that a short meeting passes on some of a rotation.
 const KEYS_PER_STATEMENT: usize = 10;
 const DEVICES_PER_STATEMENT: usize = 200;
-/// What one call adds to a bucket, which an interrupted meeting repeats: about 15 kB.
-const STATEMENTS_PER_BUCKET: usize = 16;
 
 /// Gives `devices` the key of `group`, which the first grant creates. `known` are the statements of a running node, from
 /// [`Node::list_statements`](crate::Node::list_statements). Returns those to [submit](crate::Node::submit_notices) to it.
@@ -211,23 +209,8 @@ impl StatementFile {
         Ok(())
     }
 
-    /// Puts them in the emptiest buckets, since a peer that lacks them is sent the rest of those too.
     fn sign_added(&mut self) {
-        let mut lengths = [0; Notice::BUCKET_COUNT];
-        for notice in self.statements.keys() {
-            if let Notice::Statement(content) = notice {
-                content
-                    .first()
-                    .iter()
-                    .for_each(|&&bucket| lengths[usize::from(bucket) % lengths.len()] += content.len());
-            }
-        }
-        let mut buckets = Vec::from_iter(0..Notice::BUCKET_COUNT as u8);
-        buckets.sort_by_key(|&bucket| lengths[usize::from(bucket)]);
-        for (statements, &bucket) in self.added.chunks(STATEMENTS_PER_BUCKET).zip(buckets.iter().cycle()) {
-            let signed =
-                statements.iter().map(|statement| self.authority.sign_notice(statement.to_notice(bucket)));
-            self.statements.extend(signed.map(|signed| (signed.notice.clone(), signed)));
-        }
+        let signed = self.added.iter().map(|statement| self.authority.sign_notice(statement.to_notice()));
+        self.statements.extend(signed.map(|signed| (signed.notice.clone(), signed)));
     }
 }

@@ -9,7 +9,7 @@ use utoipa::ToSchema;
 use super::keys::{GroupKey, KeyId, ReplacedKey, WrappedKey};
 use crate::{Error, Result};
 
-/// The content of a [`Notice::Statement`] after its bucket. A device ignores one that it cannot decode.
+/// The content of a [`Notice::Statement`]. A device ignores one that it cannot decode.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Statement {
     /// Gives each of `keys`' devices the key `key_id`, and so all that it has replaced.
@@ -52,15 +52,13 @@ pub(super) struct GroupState {
 }
 
 impl Statement {
-    pub fn to_notice(&self, bucket: u8) -> Notice {
-        Notice::Statement(
-            postcard::to_extend(self, vec![bucket]).expect("every field has a known length").into(),
-        )
+    pub fn to_notice(&self) -> Notice {
+        Notice::Statement(postcard::to_stdvec(self).expect("every field has a known length").into())
     }
 
     pub fn parse(signed: &SignedNotice) -> Option<Self> {
         if let Notice::Statement(content) = &signed.notice {
-            postcard::from_bytes(content.get(1..)?).ok()
+            postcard::from_bytes(content).ok()
         } else {
             None
         }

@@ -45,6 +45,7 @@ use super::hub::TurnKind;
 use super::streams::{CREW_BOARDS, CUSTODY, MAX_REPLICATED_COUNT, OFFERED_COPIES, Priority, UPLOAD};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
+use crate::state::State;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
 
 /// The streams that bring new entries, and so are asked for again when there is news.
@@ -75,6 +76,8 @@ pub(super) struct Fetch {
     /// The archived entries that the peer shows, and that its last response on the active boards did not reach. Once
     /// another session has brought some, the peer may be able to send the entries that follow them.
     unserved_dots: DotSet,
+    /// The last [`Round::expected_cut`] that has been compared with the log.
+    checked_cut: DotSet,
     /// The boards whose staged snapshots this session has asked to replace, when it may again, and the interval.
     refreshed_boards: BoardSet,
     refresh_ms: (u64, u64),
@@ -323,6 +326,8 @@ impl Fetch {
             let has_steps = std::mem::replace(&mut self.steps_count, peer.steps_count) != peer.steps_count;
             if !has_steps && !channel.link.is_uplink() && state.budget().count_spare_relay_bytes() > 0 {
                 round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
+                round.expected_cut =
+                    previous.and(peer.inventory.as_ref()).map(|inventory| inventory.archived.set.clone());
             }
         }
         if let Some(previous) = previous.filter(|_| index == REPLACEMENT) {
@@ -463,6 +468,9 @@ impl Fetch {
             self.open_stream(stream, &request, inputs, peer);
             requests.push((stream, request));
         }
+        if index == RELAY && self.streams.is_empty() && self.reopen_unserved_boards(inputs.state) {
+            return self.list_requests(index, inputs, (peer, crew), channel);
+        }
         // Most needs follow from the peer's inventory.
         let round = self.rounds[index].as_mut().expect("the caller has started the round");
         let awaits_directory = index == RELAY && is_allowed(NAMES) && peer.has_partial_directory();
@@ -470,6 +478,18 @@ impl Fetch {
         round.next_listing_ms =
             awaits_directory.then(|| inputs.now.monotonic_ms + inputs.get_tuning().turns.check_interval_ms);
         requests
+    }
+
+    /// Makes the relay round ask for the boards on which [`ARCHIVED`] has left out new entries. That stream takes only spare
+    /// bytes, whereas the neighborhood may evict. Returns whether there are such boards.
+    fn reopen_unserved_boards(&mut self, state: &State) -> bool {
+        let round = self.rounds[RELAY].as_mut().expect("the caller has started the round");
+        let Some(cut) = round.expected_cut.take() else { return false };
+        let missing = cut.difference(&self.checked_cut).difference(state.whole());
+        self.checked_cut = cut;
+        let unserved = state.log().coverage().find_uncovered_boards(&round.served_boards, &missing);
+        round.served_boards = round.served_boards.difference(&unserved);
+        !unserved.is_empty()
     }
 
     fn open_stream(&mut self, stream: Stream, request: &Request, inputs: &Inputs<'_>, peer: &Peer) {

@@ -55,6 +55,8 @@ pub struct Round {
     /// The boards whose snapshots have been asked for, and those for which the peer has sent all steps that it has.
     pub snapshot_boards: BoardSet,
     pub served_boards: BoardSet,
+    /// If `served_boards` are those of the previous round: the peer's archived cut, which [`ARCHIVED`] is expected to bring.
+    pub expected_cut: Option<DotSet>,
     /// The scopes of the requests on [`GAPS`].
     pub gap_scopes: Vec<BoardSet>,
     /// The boards that this round or an earlier one has asked for on [`REPLACING_HISTORY`].

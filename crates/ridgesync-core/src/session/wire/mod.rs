@@ -12,6 +12,7 @@ use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use super::attachments::AttachmentMessage;
 use super::lexicons::LexiconMessage;
 use super::link::DeclaredClass;
+use super::notices::NoticeRanges;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
 use crate::items::stamp_bounds::BoundsChange;
@@ -30,7 +31,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 44;
+const MESSAGE_KIND_COUNT: u64 = 45;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -89,8 +90,8 @@ pub(super) enum Message {
         hash: u64,
         length: u32,
     },
-    /// For each bucket of the sender's notices, their number and the sum of their hashes. The receiver answers with its own.
-    NoticeSummary(Vec<(u32, u32)>),
+    /// One turn of the search for the notices that either side lacks.
+    NoticeRanges(NoticeRanges),
     /// From an archive: the receiver keeps the second copy of these entries of the sender. They are in the plain encoding.
     Copies(Vec<u8>),
     /// The sender has stored the names of these boards, which the receiver has created.
@@ -137,6 +138,8 @@ pub(super) enum Message {
     CopiesOffered(Vec<u8>),
     /// The sender stores these entries of an offer, and keeps them for good. Both sets are in the plain encoding.
     CopiesStored(Vec<u8>),
+    /// A part of a list of notices under zstd. It needs no base.
+    NoticeChunk(Chunk),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -147,7 +150,7 @@ pub(super) struct Hello {
     pub relay: bool,
     pub is_courier: bool,
     pub declared_class: DeclaredClass,
-    pub notice_digest: u32,
+    pub notice_digest: u64,
     /// The hash of a long response that the sender has in part, and the length of that part.
     pub partial_frame: Option<(u64, u32)>,
     /// The sender's wall clock, in Unix seconds.
