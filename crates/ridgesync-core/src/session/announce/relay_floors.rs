@@ -32,7 +32,7 @@ impl RelayFloorGossip {
         let is_upstream = peer.inventory.as_ref().is_some_and(|inventory| is_upstream(inventory, inputs));
         hub.update_link(|link| link.upstream_floor_count = is_upstream.then_some(self.received_count));
         let upstream_count = hub.lock_scheduler().find_upstream_floor_count();
-        let own_count = state.retention().relay_floor().count_dots();
+        let own_count = state.find_unrelayed_cut().count_dots();
         let entry_count = own_count.max(upstream_count);
         if !is_upstream && std::mem::replace(&mut self.sent_count, entry_count) != entry_count {
             channel.send(Message::RelayFloor(entry_count));

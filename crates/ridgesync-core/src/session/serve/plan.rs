@@ -397,7 +397,7 @@ impl<'a> Plan<'a> {
         } else if self.scope.is_subset(state.active()) {
             state.find_evictable().to_dots()
         } else {
-            state.retention().relay_floor().to_dots()
+            state.find_unrelayed_cut().to_dots()
         }
     }
 

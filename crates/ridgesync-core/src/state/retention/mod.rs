@@ -144,6 +144,17 @@ impl Retention {
 }
 
 impl State {
+    /// The history that this device shows and does not expect to get for other devices. A rebase can follow the news of an
+    /// archive's expiry, which raises `relay_floor` only within the cut that is visible then.
+    pub fn find_unrelayed_cut(&self) -> Cut {
+        let Retention { relay_floor, archive_expired, .. } = &self.retention;
+        if archive_expired.is_subset(relay_floor) {
+            relay_floor.clone()
+        } else {
+            relay_floor.join(&archive_expired.meet(&self.find_evictable()))
+        }
+    }
+
     /// The number of retention checkpoints that are older than the retention period at `wall_s`.
     pub fn count_aged_checkpoints(&self, wall_s: u64) -> usize {
         let is_aged = |(date_s, _): &(u64, Cut)| {
