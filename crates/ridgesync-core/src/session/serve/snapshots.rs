@@ -17,10 +17,15 @@ use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
 use crate::state::{BoardSource, Defect, Label, Piece, STORE_FORMAT_VERSION, SnapshotCut, State};
 use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
+use crate::types::serialization::serialize;
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// A run keeps its encoding, so a run of bulk frames ends after this many bytes of slots while the link may be an uplink.
 const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
+
+/// One frame can begin any number of small boards, and their labels cannot resume. So a run ends once those have this many bytes.
+const MAX_RUN_LABEL_LENGTH: usize = 12 << 10;
+const MAX_SMALL_BOARD_LENGTH: u64 = 1 << 10;
 
 /// Half of the room for snapshots that a tablet with the default relay budget has.
 const MIN_AMPLE_BYTES: u64 = 16 << 20;
@@ -202,11 +207,15 @@ impl SnapshotSource {
         };
         let max_length =
             if bulk_length.is_some() && !is_measured { MAX_UNMEASURED_RUN_LENGTH } else { u64::MAX };
-        let mut length = 0;
+        let (mut length, mut label_length) = (0, 0);
         while let Some(part) = self.parts.pop_front_if(|next| {
             let last = &parts[parts.len() - 1];
             length += last.piece.slots.count_bytes();
+            if !is_measured && last.piece.slots.count_bytes() <= MAX_SMALL_BOARD_LENGTH {
+                label_length += serialize(&last.label).len();
+            }
             length <= max_length
+                && label_length <= MAX_RUN_LABEL_LENGTH
                 && !last.is_large
                 && !next.is_large
                 && last.defect == next.defect
