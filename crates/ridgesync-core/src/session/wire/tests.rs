@@ -5,6 +5,7 @@ use crate::items::BoardUpdate;
 use crate::items::bound_rows::{Row, TaskHash};
 use crate::session::alerts::{Checkpoint, Tier};
 use crate::session::lexicons::Offer;
+use crate::session::notices::{KeyRange, RangeStatement};
 use crate::state::{Label, NameOrigin};
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
@@ -187,7 +188,13 @@ fn list_messages() -> Vec<Message> {
         }),
         Message::ReportsStored { count: 2, without_profile: vec![device] },
         Message::PartialFrame { hash: 9, length: 8_192 },
-        Message::NoticeSummary(vec![(0, 0), (2, 300)]),
+        Message::NoticeRanges(NoticeRanges {
+            statements: [RangeStatement::Buckets(vec![(2, 300)]), RangeStatement::Keys(vec![5])]
+                .map(|statement| (KeyRange { prefix: 3, shift: 60 }, statement))
+                .into(),
+            missing_keys: vec![6],
+            postponed_key: Some(7),
+        }),
         Message::Copies(vec![1, 2]),
         Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
@@ -253,6 +260,7 @@ fn list_messages() -> Vec<Message> {
         Message::RelayFloor(5),
         Message::CopiesOffered(vec![1, 2]),
         Message::CopiesStored(vec![1, 2]),
+        Message::NoticeChunk(Chunk { hash: 1, total_length: 2, offset: 0, bytes: bytes() }),
     ]
 }
 
