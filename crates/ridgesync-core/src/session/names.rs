@@ -8,6 +8,9 @@ use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 /// A frame ends once it has this many first names and updates.
 const VALUES_PER_FRAME: usize = 512;
 
+/// It also ends once its labels have this many bytes, since it cannot resume.
+const MAX_LABEL_BYTES: usize = 16 << 10;
+
 /// The whole response with the labels of `boards`. It has no pages, because `Request::Names(None)` cannot say which
 /// labels an earlier page has brought.
 pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
@@ -39,9 +42,12 @@ pub(super) fn decode_labels(bytes: &[u8]) -> Result<Vec<(BoardId, Label)>, Decod
 fn encode_labels(labels: impl Iterator<Item = (BoardId, Label)>) -> Vec<Response> {
     let (mut labels, mut responses) = (labels.peekable(), Vec::new());
     while labels.peek().is_some() {
-        let (mut frame, mut value_count) = (Vec::new(), 0);
-        while let Some((board, label)) = labels.next_if(|_| value_count < VALUES_PER_FRAME) {
+        let (mut frame, mut value_count, mut length) = (Vec::new(), 0, 0);
+        while let Some((board, label)) =
+            labels.next_if(|_| value_count < VALUES_PER_FRAME && length < MAX_LABEL_BYTES)
+        {
             value_count += 1 + label.updates.len();
+            length += serialize(&label).len();
             frame.push((board, label));
         }
         let bytes = zstd::bulk::compress(&serialize(&frame), 3).expect("compressing in memory cannot fail");
