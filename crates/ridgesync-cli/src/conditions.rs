@@ -1,10 +1,15 @@
 //! The conditions of `ridgesync find --where`.
 
 use anyhow::{Context, Result, ensure};
+use ridgesync::core::BoardId;
+use ridgesync::http::client::Client;
+use ridgesync::http::query_types::QueryRequest;
 use ridgesync::http::types::Value;
 use ridgesync::query::{Condition, Operand, Operator};
+use ridgesync::text::parse_decimal;
 
 use crate::fields::parse_value;
+use crate::interchange::parse_header;
 
 /// A longer symbol precedes its prefix.
 const OPERATORS: [(&str, Operator); 7] = [
@@ -54,11 +59,35 @@ fn parse_list(text: &str) -> Result<Vec<Option<Value>>> {
     Ok(text.split(',').map(|value| parse_operand(value.trim(), Operator::In)).collect())
 }
 
-/// For equality a value has the type that `ridgesync item set` gives it. A bound such as `1.50` is also a number.
+/// For equality a value has the type that `ridgesync item set` gives it. A bound such as `1.50` or `.5` is also a number.
 fn parse_operand(text: &str, op: Operator) -> Option<Value> {
     let is_bound = !matches!(op, Operator::Eq | Operator::Ne | Operator::In);
-    let bound = serde_json::from_str(text).ok().filter(|_| is_bound);
+    let bound = serde_json::from_str(text).ok().or_else(|| parse_decimal(text)).filter(|_| is_bound);
     (text != "null").then(|| bound.unwrap_or_else(|| parse_value(text)))
+}
+
+/// Replaces `name` by the name that an import gives such a column, if only that one occurs on `boards`.
+pub fn resolve_name(client: &Client, boards: Option<&[BoardId]>, name: &mut String) -> Result<()> {
+    if let (Some(imported_name), _) = parse_header(name)
+        && imported_name != *name
+        && !is_name_used(client, boards, name)?
+        && is_name_used(client, boards, &imported_name)?
+    {
+        *name = imported_name;
+    }
+    Ok(())
+}
+
+/// Whether an item of `boards`, by default of all active ones, has a field or a counter `name`.
+pub fn is_name_used(client: &Client, boards: Option<&[BoardId]>, name: &str) -> Result<bool> {
+    let request = QueryRequest {
+        boards: boards.map(Vec::from),
+        allow_inactive_boards: true,
+        conditions: vec![Condition { field: name.to_owned(), op: Operator::Ne, value: Operand::Value(None) }],
+        limit: Some(1),
+        ..QueryRequest::default()
+    };
+    Ok(client.find_rows(&request)?.total_count > 0)
 }
 
 #[cfg(test)]
@@ -77,6 +106,7 @@ mod tests {
             ("note!=null", "note", "ne", json!(null)),
             ("count<=-2", "count", "le", json!(-2)),
             ("depth>1.50", "depth", "gt", json!(1.5)),
+            ("depth<.5", "depth", "lt", json!(0.5)),
             ("días in camp>=3", "días in camp", "ge", json!(3)),
             ("note=a<b", "note", "eq", json!("a<b")),
             ("crew in 12, Engine 4,null", "crew", "in", json!([12, "Engine 4", null])),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
+use ridgesync::core::ArchiveTime;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -130,6 +131,7 @@ pub fn format_time(time_s: u64) -> String {
 /// Says how long before `now_s` the Unix time `time_s` was.
 pub fn format_age(now_s: u64, time_s: u64) -> String {
     match now_s.saturating_sub(time_s) {
+        0 if ArchiveTime::is_future_time(time_s, now_s) => "at an unknown time".to_owned(),
         0 => "just now".to_owned(),
         age_s => format!("{} ago", HumanDuration(Duration::from_secs(age_s))),
     }

@@ -75,7 +75,7 @@ pub struct DeviceStatus {
     pub is_revoked: bool,
     /// The release that it runs.
     pub release: Option<String>,
-    /// When it last met this archive or a relay, in Unix seconds.
+    /// When it last met this archive or a relay, in Unix seconds. 0 if the recorded time is ahead of the clock.
     pub last_contact_s: u64,
     /// The names of the relays that brought that news, from the device outward. Empty for a direct contact.
     pub path: Vec<String>,

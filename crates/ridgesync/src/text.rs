@@ -9,6 +9,7 @@ use icu_properties::props::{
     Dash, DefaultIgnorableCodePoint, Diacritic, GeneralCategory, GeneralCategoryGroup,
 };
 use icu_properties::{CodePointMapData, CodePointSetData};
+use ridgesync_core::items::Value;
 
 /// Whether [`fold_text`] distinguishes `ñ` from `n`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,6 +38,16 @@ pub fn fold_name(name: &str) -> String {
 /// Returns `text` in Unicode normalization form C.
 pub fn compose_text(text: &str) -> Cow<'_, str> {
     ComposingNormalizerBorrowed::new_nfc().normalize(text)
+}
+
+/// Reads digits with an optional sign and decimal point, such as `0412`, `-120.50` or `.5`, as a finite number.
+pub fn parse_decimal(text: &str) -> Option<Value> {
+    let text = text.trim();
+    if !text.bytes().all(|byte| byte.is_ascii_digit() || b"+-.".contains(&byte)) {
+        return None;
+    }
+    let integer = text.parse().map(Value::Int).or_else(|_| text.parse().map(Value::UInt)).ok();
+    integer.or_else(|| text.parse().ok().filter(|number: &f64| number.is_finite()).map(Value::Float))
 }
 
 /// A query that matches if each of its words, in any order, is part of one of the searched texts.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use ridgesync::core::{BoardId, BoardStatus};
+use ridgesync::core::{BoardId, BoardStatus, RequestOutcome};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{
     BoardContent, Item, ItemKind, ItemsQuery, PendingTask, ReadRequest, UpdateBoardRequest, Value,
 };
 use serde_json::json;
 
+use crate::conditions::resolve_name;
 use crate::directory::{Directory, format_state};
 use crate::fields::{collect_fields, format_value, parse_field};
 use crate::item_tables::{format_items, format_pending_tasks};
@@ -140,10 +141,12 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             print_boards(&directory, ids.into_iter().filter(is_listed).collect(), output)
         }
         BoardCommand::Create { name, access_group, allow_duplicate, request_id } => {
-            let is_retry =
-                request_id.as_deref().map(|id| client.find_request(id)).transpose()?.flatten().is_some();
+            let outcome = request_id.as_deref().map(|id| client.find_request(id)).transpose()?.flatten();
+            if let (Some(request_id), Some(RequestOutcome::BoardCreated { id })) = (&request_id, outcome) {
+                return print_earlier_board(id, request_id, (&name, access_group), client, output);
+            }
             ensure!(
-                allow_duplicate || is_retry || directory.find_boards(&name).is_empty(),
+                allow_duplicate || outcome.is_some() || directory.find_boards(&name).is_empty(),
                 "a board named {name:?} exists. Join it with `ridgesync board join`, choose another name, or pass \
                  --allow-duplicate"
             );
@@ -186,24 +189,52 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
     }
 }
 
+/// Answers a `board create` whose `request_id` has created the board `id`. A rename since then explains another name.
+fn print_earlier_board(
+    id: BoardId,
+    request_id: &str,
+    (name, access_group): (&str, Option<String>),
+    client: &Client,
+    output: Output,
+) -> Result<()> {
+    let board = Directory::load_boards(client, [id])?.get_summary(id);
+    ensure!(
+        board.state != BoardStatus::Active || board.access_group == access_group,
+        "--request-id {request_id:?} has created board {id} with another --access-group. Nothing was written"
+    );
+    if let Some(present_name) = board.name.filter(|present_name| present_name != name) {
+        print_warning(&format!(
+            "board {id} of --request-id {request_id:?} is named {present_name:?}, not {name:?}"
+        ));
+    }
+    output.print(&json!({ "id": id.to_string() }), || {
+        format!("Board {id} was already created with --request-id {request_id:?}. Nothing was written.")
+    })
+}
+
 fn find_items(
     arguments: FindArguments,
     directory: &Directory,
     client: &Client,
     output: Output,
 ) -> Result<()> {
-    let FindArguments { board, search, filter, sort, descending, limit } = arguments;
+    let FindArguments { board, search, mut filter, mut sort, descending, limit } = arguments;
+    let board = directory.resolve_active_board(&board)?;
+    for name in filter.iter_mut().map(|(name, _)| name).chain(&mut sort) {
+        resolve_name(client, Some(&[board]), name)?;
+    }
+    let coerce_text = filter.iter().any(|(_, value)| !matches!(value, Value::Text(_)));
     let filter = collect_fields("--where", filter.into_iter().map(|(name, value)| (name, Some(value))))?;
     let query = ItemsQuery {
         search,
         filter,
+        coerce_text,
         sort,
         descending,
         limit: Some(limit),
         include_count: true,
         ..Default::default()
     };
-    let board = directory.resolve_active_board(&board)?;
     let page = client.list_items(board, &query)?;
     if page.items.is_empty() && page.pending.is_empty() {
         check_filter(client, board, &query.filter)?;

@@ -27,7 +27,8 @@ pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Outp
     devices.sort_by_key(|device| device.last_contact_s);
     output.print(&json!({ "devices": devices }), || {
         let rows = devices.iter().map(|device| {
-            let [release, board_count, current_as_of] = [
+            let [last_contact, release, board_count, current_as_of] = [
+                (device.last_contact_s > 0).then(|| format_time(device.last_contact_s)),
                 device.release.clone(),
                 device.board_count.map(|count| count.to_string()),
                 device.current_as_of_s.map(format_time),
@@ -35,7 +36,7 @@ pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Outp
             .map(|text| text.unwrap_or_else(|| "unknown".to_owned()));
             let name = device.name.clone() + if device.is_revoked { " (revoked)" } else { "" };
             let path = if device.path.is_empty() { "direct".to_owned() } else { device.path.join(", ") };
-            [name, format_time(device.last_contact_s), path, release, board_count, current_as_of]
+            [name, last_contact, path, release, board_count, current_as_of]
         });
         format_list(
             ["DEVICE", "LAST CONTACT", "THROUGH", "RELEASE", "BOARDS", "CURRENT AS OF"],

@@ -1,5 +1,6 @@
 //! `ridgesync find`: a query across boards, once or with its updates.
 
+use std::collections::BTreeSet;
 use std::io::Write;
 
 use anyhow::{Result, bail};
@@ -7,9 +8,9 @@ use ridgesync::core::BoardId;
 use ridgesync::http::client::Client;
 use ridgesync::http::query_types::{PendingRow, QueryEvent, QueryRequest, QueryResponse, QueryRow};
 use ridgesync::http::types::{ItemKind, PendingTask};
-use ridgesync::query::{Condition, Operand, Operator};
+use ridgesync::query::{Condition, Operator};
 
-use crate::conditions::parse_condition;
+use crate::conditions::{is_name_used, parse_condition, resolve_name};
 use crate::directory::Directory;
 use crate::item_tables::{format_items, format_pending_tasks, format_values};
 use crate::output::{Output, escape_controls, format_count, print_warning, write_stdout};
@@ -56,9 +57,10 @@ pub fn find_items(arguments: FindArguments, client: &Client, output: Output) -> 
     let resolve = if watch { Directory::resolve_board } else { Directory::resolve_active_board };
     let boards = (boards.iter().map(|board| resolve(&Directory::load_matches(client, board)?, board)))
         .collect::<Result<Vec<_>>>()?;
-    let request = QueryRequest {
+    let mut request = QueryRequest {
         boards: Some(boards).filter(|boards| !boards.is_empty()),
         allow_inactive_boards: watch,
+        coerce_text: !conditions.is_empty(),
         conditions,
         search,
         kind: kind.map(|kind| if kind == "task" { ItemKind::Task } else { ItemKind::Supply }),
@@ -67,6 +69,16 @@ pub fn find_items(arguments: FindArguments, client: &Client, output: Output) -> 
         limit,
         ..QueryRequest::default()
     };
+    for name in request.conditions.iter_mut().map(|condition| &mut condition.field).chain(&mut request.sort) {
+        resolve_name(client, request.boards.as_deref(), name)?;
+    }
+    if output.is_json {
+        // With a misspelled name these select every item, which a script cannot tell from a right result.
+        let conditions = request.conditions.iter();
+        let selecting_absent = conditions
+            .filter(|condition| (condition.op == Operator::Ne) != condition.value.as_slice().contains(&None));
+        warn_of_unused_names(selecting_absent.map(|condition| &condition.field), &[], &request, client)?;
+    }
     match (watch, output.is_json) {
         (true, _) => watch_items(&request, count, client, output),
         (false, true) => {
@@ -101,8 +113,9 @@ fn print_result(
     client: &Client,
     output: Output,
 ) -> Result<()> {
-    if result.rows.is_empty() && !output.is_json {
-        warn_of_unused_names(request, client)?;
+    if !output.is_json {
+        let names = request.conditions.iter().map(|condition| &condition.field).chain(&request.sort);
+        warn_of_unused_names(names, &result.rows, request, client)?;
     }
     let inactive_boards = result.joining_boards.iter().chain(&result.absent_boards);
     let boards = list_boards(result.rows.iter(), &result.pending).chain(inactive_boards);
@@ -123,19 +136,18 @@ fn print_result(
     })
 }
 
-/// A misspelled name is the usual reason for an empty result.
-fn warn_of_unused_names(request: &QueryRequest, client: &Client) -> Result<()> {
-    for Condition { field, .. } in &request.conditions {
-        let has_field = Condition { field: field.clone(), op: Operator::Ne, value: Operand::Value(None) };
-        let request = QueryRequest {
-            boards: request.boards.clone(),
-            allow_inactive_boards: true,
-            conditions: vec![has_field],
-            limit: Some(1),
-            ..QueryRequest::default()
-        };
-        if client.find_rows(&request)?.total_count == 0 {
-            print_warning(&format!("no item of these boards has a field or a counter {field:?}"));
+/// Warns of each of `names` that no item has. `rows` are known items, which can save the query.
+fn warn_of_unused_names<'a>(
+    names: impl Iterator<Item = &'a String>,
+    rows: &[QueryRow],
+    request: &QueryRequest,
+    client: &Client,
+) -> Result<()> {
+    for name in BTreeSet::from_iter(names) {
+        let is_listed =
+            rows.iter().any(|row| row.fields.contains_key(name) || row.counters.contains_key(name));
+        if !is_listed && !is_name_used(client, request.boards.as_deref(), name)? {
+            print_warning(&format!("no item of these boards has a field or a counter {name:?}"));
         }
     }
     Ok(())

@@ -1,7 +1,5 @@
 //! `ridgesync peer`.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use ridgesync::PeerConfig;
 use ridgesync::http::client::Client;
@@ -75,10 +73,11 @@ pub fn run_peer_command(arguments: PeerArguments, client: &Client, output: Outpu
 }
 
 fn format_peers(PeerList { peers, saved }: &PeerList) -> String {
-    let by_address = BTreeMap::from_iter(saved.iter().chain(peers).map(|peer| (&peer.address, peer)));
-    let rows = by_address.into_values().map(|peer| {
-        let is_listed = |list: &[PeerConfig]| list.iter().any(|other| other.address == peer.address);
-        let duration = match (is_listed(peers), is_listed(saved)) {
+    // A peer whose saved options differ from its live ones has two rows.
+    let mut configs = Vec::from_iter(peers.iter().chain(saved.iter().filter(|peer| !peers.contains(peer))));
+    configs.sort_by_key(|peer| &peer.address);
+    let rows = configs.into_iter().map(|peer| {
+        let duration = match (peers.contains(peer), saved.contains(peer)) {
             (true, true) => "now and after a restart",
             (true, false) => "now, not saved",
             (false, _) => "after a restart",

@@ -122,9 +122,9 @@ impl Snapshot<'_> {
     /// A board's id is included only if the board is closed, has an oversized item, or its name does not suffice.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
-        items.extend(
-            pending.into_iter().map(|(id, task)| (id, Item { fields: task.fields, ..Item::default() })),
-        );
+        items.extend(pending.into_iter().map(|(id, task)| {
+            (id, Item { fields: task.fields, counters: task.counters, ..Item::default() })
+        }));
         let BoardInfo { name, closed, access_group, .. } = self.directory.get_summary(id);
         let is_oversized = |item: &Item| match access_group {
             Some(_) => create_sealed_item(item).is_oversized(),

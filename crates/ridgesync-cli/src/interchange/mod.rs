@@ -17,6 +17,8 @@ use anyhow::Result;
 use ridgesync::core::items::Value;
 use serde::Serialize;
 
+pub use self::csv::parse_header;
+
 /// One item and its board; without `item`, an empty board. This is also the form of a line of JSON Lines.
 #[derive(Debug, Default, PartialEq, Serialize)]
 pub struct Row {

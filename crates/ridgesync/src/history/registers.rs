@@ -99,13 +99,18 @@ pub(super) fn collect_registers(changes: &[ItemChange]) -> Registers {
             let mut written_fields = BTreeMap::new();
             match operation {
                 Operation::Create { fields, counters, .. } => {
-                    add_write(Register::Location, Some(Value::UInt(board.0)), operation.clone());
+                    // Each field and counter has its own register, and can win although the location loses.
+                    let build_create = |counters| Operation::Create {
+                        board,
+                        item: item.into(),
+                        fields: BTreeMap::new(),
+                        counters,
+                    };
+                    add_write(Register::Location, Some(Value::UInt(board.0)), build_create(BTreeMap::new()));
                     written_fields
                         .extend(fields.iter().map(|(name, value)| (name.clone(), Some(value.clone()))));
                     for (name, &count) in counters {
-                        let counters = BTreeMap::from([(name.clone(), count)]);
-                        let create =
-                            Operation::Create { board, item: item.into(), fields: BTreeMap::new(), counters };
+                        let create = build_create(BTreeMap::from([(name.clone(), count)]));
                         add_write(Register::InitialCount(name.clone()), Some(count.into()), create);
                     }
                 }

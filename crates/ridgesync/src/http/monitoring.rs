@@ -5,6 +5,7 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
+use ridgesync_core::ArchiveTime;
 
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
@@ -36,7 +37,8 @@ fn format_metrics(status: &NodeStatus, devices: Option<Vec<DeviceStatus>>) -> pr
     let NodeStatus { replica, disk, totals, .. } = status;
     let get_last_meeting_s = |is_archive_required: bool| {
         let peers = replica.peers.iter().filter(|peer| peer.is_archive || !is_archive_required);
-        peers.map(|peer| peer.last_met_s).max().unwrap_or(0)
+        let times_s = peers.map(|peer| peer.last_met_s);
+        times_s.filter(|&time_s| !ArchiveTime::is_future_time(time_s, status.now_s)).max().unwrap_or(0)
     };
     let oldest_held_back_s = replica.blocked.iter().map(|blocked| blocked.since_s).min().unwrap_or(0);
     let metrics = [

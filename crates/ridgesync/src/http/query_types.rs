@@ -22,6 +22,9 @@ pub struct QueryRequest {
     /// An item must satisfy all of them. At most 64, with 10,000 values together.
     #[serde(rename = "where")]
     pub conditions: Vec<Condition>,
+    /// With `true`, a number or a boolean in a condition also selects text that shows it, such as `"12"` for `12`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub coerce_text: bool,
     /// Selects the items whose id, field values and counts contain each of these words, ignoring case and accents.
     pub search: Option<String>,
     /// With `true`, an id of 24 hexadecimal digits, as the console generates, matches only a `search` that equals it.
@@ -144,6 +147,7 @@ impl From<QueryRequest> for Query {
             boards: request.boards,
             allow_inactive_boards: request.allow_inactive_boards,
             conditions: request.conditions,
+            coerce_text: request.coerce_text,
             search: request.search,
             skip_generated_ids: request.skip_generated_ids,
             kind: request.kind,

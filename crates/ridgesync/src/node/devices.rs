@@ -15,7 +15,7 @@ impl Node {
             name: self.describe_device(contact.device),
             is_revoked: view.is_revoked(contact.device),
             release: contact.release,
-            last_contact_s: contact.last_contact_s,
+            last_contact_s: self.hide_future_time(Some(contact.last_contact_s)).unwrap_or(0),
             path: contact.path.into_iter().map(|relay| self.describe_device(relay)).collect(),
             current_as_of_s: self.hide_future_time(contact.current_as_of_s),
             board_count: contact.board_count,

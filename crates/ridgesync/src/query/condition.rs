@@ -7,8 +7,8 @@ use ridgesync_core::items::{Slot, Value, ValueRef};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::values::{ValueKey, find_values};
-use crate::text::Accents;
+use super::values::{ValueKey, decode_text, find_values};
+use crate::text::{Accents, parse_decimal};
 
 /// Every integer below this magnitude is exact as an `f64`.
 const MIN_INEXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -82,12 +82,17 @@ impl Condition {
             let (value, op) = (serde_json::json!(self.value), serde_json::json!(self.op));
             return Err(format!("is {value}: op {op} expects {expected}"));
         }
-        self.value.as_slice().iter().try_for_each(|value| match value {
-            Some(Value::Float(number)) if !number.is_finite() => {
-                Err(format!("has {number}: expected a finite number"))
-            }
-            _ => Ok(()),
-        })
+        self.value.as_slice().iter().try_for_each(check_finite)
+    }
+}
+
+/// Fails with the reason if `value` is NaN or infinite.
+pub(super) fn check_finite(value: &Option<Value>) -> Result<(), String> {
+    match value {
+        Some(Value::Float(number)) if !number.is_finite() => {
+            Err(format!("has {number}: expected a finite number"))
+        }
+        _ => Ok(()),
     }
 }
 
@@ -123,16 +128,27 @@ pub(super) struct Predicate {
     has_absent_operand: bool,
     /// The first operand's key in the order of `sort`.
     bound: Option<ValueKey>,
+    /// Whether text that is a decimal number is compared with `bound` as that number.
+    is_text_parsed: bool,
 }
 
 impl Predicate {
-    pub fn new(field: &str, op: Operator, values: &[Option<Value>]) -> Self {
+    pub fn new(field: &str, op: Operator, values: &[Option<Value>], coerce_text: bool) -> Self {
         let build_operand =
             |value: &Value| Some((ValueKey::new(value.as_ref(), Accents::Keep)?, value.clone()));
         let mut operands: Vec<_> = values.iter().flatten().filter_map(build_operand).collect();
+        if coerce_text {
+            let typed = values.iter().flatten().filter(|value| {
+                matches!(value, Value::Bool(_) | Value::Int(_) | Value::UInt(_) | Value::Float(_))
+            });
+            let texts = typed.map(|value| Value::Text(serde_json::json!(value).to_string()));
+            operands.extend(texts.filter_map(|text| build_operand(&text)));
+        }
         operands.sort_by(|(left, _), (right, _)| left.compare(right));
         let bound = operands.first().and_then(|(_, value)| ValueKey::for_order(value.as_ref()));
-        Self { field: field.to_owned(), op, operands, has_absent_operand: values.contains(&None), bound }
+        let is_text_parsed = coerce_text && matches!(bound, Some(ValueKey::Number(..)));
+        let has_absent_operand = values.contains(&None);
+        Self { field: field.to_owned(), op, operands, has_absent_operand, bound, is_text_parsed }
     }
 
     pub fn field(&self) -> &str {
@@ -167,6 +183,9 @@ impl Predicate {
 
     /// Refines the order of `sort`, so that only equal values compare as equal. `None` if the types differ.
     fn compare_with_bound(&self, value: ValueRef<'_>) -> Option<Ordering> {
+        if let (ValueRef::Text(text), true) = (value, self.is_text_parsed) {
+            return self.compare_with_bound(parse_decimal(decode_text(text))?.as_ref());
+        }
         if self.has_padded_operand(value) {
             return Some(Ordering::Equal);
         }

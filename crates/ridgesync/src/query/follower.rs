@@ -48,7 +48,7 @@ pub struct ChangedRow {
     pub row: Row,
 }
 
-/// The matching rows of the slots that differ between two views, each ascending by position.
+/// The matching rows of the slots that differ between two views.
 #[derive(Default)]
 struct Versions {
     earlier: Vec<Row>,
@@ -170,7 +170,11 @@ impl Follower {
     /// Moves on to `view`, for which [`Follower::compare_view`] has returned `difference`. Returns `None` if the
     /// result is the same.
     pub fn advance(&mut self, view: &View, difference: Difference) -> Option<QueryUpdate> {
-        let Difference { mut shown, pending, is_board_set_changed } = difference;
+        let Difference { mut shown, mut pending, is_board_set_changed } = difference;
+        // The boards order the slots that share an id by birth.
+        for rows in [&mut shown.earlier, &mut shown.later, &mut pending.earlier] {
+            rows.sort_by(Row::compare_position);
+        }
         let earlier_count = self.total_count;
         self.total_count = earlier_count + shown.later.len() - shown.earlier.len();
         self.boards = view.boards().clone();

@@ -4,6 +4,7 @@
 mod condition;
 mod dispatcher;
 mod follower;
+mod id_order;
 mod live;
 mod location;
 mod page;

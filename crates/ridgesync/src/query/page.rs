@@ -8,7 +8,8 @@ use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::condition::{Operator, Predicate};
+use super::condition::{Operator, Predicate, check_finite};
+use super::id_order::{PagePosition, order_by_id};
 use super::selector::Selector;
 use super::values::{SortKey, list_fields};
 use crate::{Error, Result, schemas};
@@ -45,6 +46,9 @@ pub struct ItemsQuery {
     #[serde(with = "json_text", skip_serializing_if = "BTreeMap::is_empty")]
     #[param(value_type = Option<String>)]
     pub filter: BTreeMap<String, Option<Value>>,
+    /// With `true`, a number or a boolean in `filter` also selects text that shows it, such as `"12"` for `12`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub coerce_text: bool,
     /// Orders by this counter or field: booleans, numbers, then text. Items that lack it come last.
     pub sort: Option<String>,
     /// Reverses the order of the `sort` values, or without `sort` that of the ids.
@@ -70,7 +74,7 @@ pub struct ItemPage {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, schemas::ItemTags>)]
     pub tags: BTreeMap<String, ItemTags>,
-    /// The id of this page's last item, or `null` on the last page.
+    /// The `after` of the next page, or `null` on the last page.
     pub next: Option<String>,
     /// With `include_count`: the matching items, from `after` on.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -116,11 +120,13 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
         let message = format!("after {after:?} continues the ascending order: with descending, use offset");
         return Err(Error::InvalidArgument(message));
     }
+    for (name, value) in &query.filter {
+        check_finite(value).map_err(|reason| Error::InvalidArgument(format!("filter {name:?} {reason}")))?;
+    }
     let (state, offset) = (view.get_board(board)?, query.offset.unwrap_or(0));
-    let predicates = query
-        .filter
-        .iter()
-        .map(|(name, value)| Predicate::new(name, Operator::Eq, std::slice::from_ref(value)));
+    let predicates = query.filter.iter().map(|(name, value)| {
+        Predicate::new(name, Operator::Eq, std::slice::from_ref(value), query.coerce_text)
+    });
     let mut selector =
         Selector::new(query.kind, predicates.collect(), query.search.as_deref(), query.skip_generated_ids);
     let needs_all = query.sort.is_some() || query.descending || query.include_count;
@@ -129,8 +135,9 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
         .filter(|slot| selector.selects_pending(slot))
         .map(|slot| (slot.id().to_owned(), slot.parse_shown().to_pending_task()))
         .collect();
-    let mut matches: Vec<&Slot> = (state.slots_after(query.after.as_deref().unwrap_or_default()))
-        .filter(|slot| selector.selects_shown(slot))
+    let start = PagePosition::parse(state, query.after.as_deref().unwrap_or_default());
+    let slots = start.list_slots(state);
+    let mut matches: Vec<&Slot> = order_by_id(slots.filter(|slot| selector.selects_shown(slot)))
         .take(if needs_all { usize::MAX } else { offset.saturating_add(limit + 1) })
         .collect();
     match &query.sort {
@@ -149,7 +156,7 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
     Ok(ItemPage {
         tags,
         next: (matches.len() > offset.saturating_add(limit))
-            .then(|| state.format_cursor(matches[offset + limit - 1])),
+            .then(|| start.format_next(state, matches[offset + limit - 1])),
         items,
         pending,
         total_count: query.include_count.then_some(matches.len()),

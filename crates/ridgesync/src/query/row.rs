@@ -67,9 +67,11 @@ impl Row {
         &self.slot
     }
 
-    /// Orders by board, and then by item id without its suffix.
+    /// Orders by board, by item id without its suffix, and then by the suffix.
     pub(super) fn compare_position(&self, other: &Self) -> Ordering {
-        self.board.cmp(&other.board).then_with(|| self.slot.key().cmp(&other.slot.key()))
+        (self.board.cmp(&other.board))
+            .then_with(|| self.slot.id_bytes().cmp(other.slot.id_bytes()))
+            .then_with(|| (self.item_id(), self.slot.key()).cmp(&(other.item_id(), other.slot.key())))
     }
 }
 

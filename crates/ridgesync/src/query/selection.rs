@@ -8,6 +8,7 @@ use ridgesync_core::items::{BoardMap, BoardState, ItemKind};
 use ridgesync_core::{BoardId, Cursor, ReplicaError, View};
 
 use super::condition::{Condition, Predicate};
+use super::id_order::order_by_id;
 use super::page::check_page_size;
 use super::row::{OrderedRow, Row};
 use super::selector::Selector;
@@ -34,6 +35,8 @@ pub struct Query {
     pub allow_inactive_boards: bool,
     /// An item must satisfy all of them.
     pub conditions: Vec<Condition>,
+    /// Whether a number or a boolean in a condition also selects text that shows it, such as `"12"` for `12`.
+    pub coerce_text: bool,
     /// Words that the id, the field values and the counts must contain, ignoring case and accents.
     pub search: Option<String>,
     /// Whether an id of 24 hexadecimal digits, as the console generates, matches only a `search` that equals it.
@@ -88,8 +91,9 @@ impl Selection {
         for &board in query.boards.iter().flatten().filter(|_| !query.allow_inactive_boards) {
             view.get_board(board)?;
         }
-        let build_predicate =
-            |Condition { field, op, value }: &_| Predicate::new(field, *op, value.as_slice());
+        let build_predicate = |Condition { field, op, value }: &_| {
+            Predicate::new(field, *op, value.as_slice(), query.coerce_text)
+        };
         let predicates = query.conditions.iter().map(build_predicate).collect();
         Ok(Self {
             boards: query.boards.as_ref().map(|boards| boards.iter().copied().collect()),
@@ -113,7 +117,7 @@ impl Selection {
         let mut pending = Vec::new();
         for (board, state) in self.list_boards(view.boards()) {
             let slots = state.pending_slots().filter(|slot| self.selector.selects_pending(slot));
-            pending.extend(slots.map(|slot| Row::new(board, slot)));
+            pending.extend(order_by_id(slots).map(|slot| Row::new(board, slot)));
         }
         let (joining_boards, absent_boards) = self.list_inactive_boards(view);
         QueryResult { rows, total_count, pending, joining_boards, absent_boards, cursor: view.cursor() }
@@ -126,7 +130,7 @@ impl Selection {
         let part_count = (slot_count / MIN_PART_SLOT_COUNT).min(MAX_PART_COUNT).min(boards.len());
         let (rows, total_count) = if part_count > 1 {
             let parts = boards.par_chunks(boards.len().div_ceil(part_count));
-            let scans = parts.map(|part| self.clone().scan_boards(part, limit));
+            let scans = parts.map(|part| self.scan_boards(part, limit));
             scans.reduce_with(|left, right| self.merge_scans(left, right)).unwrap_or_default()
         } else {
             self.scan_boards(&boards, limit)
@@ -134,13 +138,11 @@ impl Selection {
         (rows.into_iter().take(limit).map(|ordered| ordered.row).collect(), total_count)
     }
 
-    fn scan_boards(&mut self, boards: &[(BoardId, &BoardState)], limit: usize) -> Scan {
+    fn scan_boards(&self, boards: &[(BoardId, &BoardState)], limit: usize) -> Scan {
+        let mut selector = self.selector.clone();
         let (mut rows, mut sorted_rows, mut total_count) = (Vec::new(), BinaryHeap::new(), 0);
         for &(board, state) in boards {
-            for slot in state.slots() {
-                if !self.selector.selects_shown(slot) {
-                    continue;
-                }
+            for slot in order_by_id(state.slots().filter(|slot| selector.selects_shown(slot))) {
                 total_count += 1;
                 if self.sort.is_some() {
                     let row = self.order_row(Row::new(board, slot));

@@ -66,7 +66,7 @@ impl ValueKey {
         })
     }
 
-    /// Booleans, then numbers, then text, then attachments. It is a total order, since stored numbers are finite.
+    /// Booleans, then numbers, then text, then attachments. It is a total order, since values and operands are finite.
     pub fn compare(&self, other: &Self) -> Ordering {
         self.partial_cmp(other).unwrap_or(Ordering::Equal)
     }
@@ -94,16 +94,86 @@ impl SortKey {
     }
 }
 
-/// Puts its length before each run of digits in `text`, so that `crew 9` sorts before `crew 13`.
+/// Replaces each number in `text` by a form that sorts by value: `crew 9` before `crew 13`, and `1.25` before `1.5`.
+/// A `-` is a sign only at the start.
 fn build_natural_key(text: &str) -> String {
-    let (mut key, mut rest) = (String::with_capacity(text.len() + 2), text);
+    let (mut key, mut rest) = (String::with_capacity(text.len() + 4), text);
     while let Some(start) = rest.bytes().position(|byte| byte.is_ascii_digit()) {
-        let end = start + rest[start..].bytes().take_while(u8::is_ascii_digit).count();
-        let digits = rest[start..end].trim_start_matches('0');
-        key.push_str(&rest[..start]);
-        key.extend(['0', u8::try_from(digits.len()).unwrap_or(u8::MAX).into()]);
-        key.push_str(digits);
-        rest = &rest[end..];
+        let (mut prefix, number) = rest.split_at(start);
+        let (integer, mut tail) = split_digits(number);
+        let number_start;
+        if let Some(before) = prefix.strip_suffix('.')
+            && (before.ends_with(' ') || key.is_empty() && matches!(before, "" | "-"))
+        {
+            prefix = before;
+            key.push_str(prefix);
+            number_start = key.len();
+            append_integer(&mut key, "");
+            key.push_str(integer.trim_end_matches('0'));
+        } else {
+            key.push_str(prefix);
+            number_start = key.len();
+            append_integer(&mut key, integer);
+            if prefix != "."
+                && let Some((fraction, after)) = split_fraction(tail)
+            {
+                tail = after;
+                // In `1.10.2` the second part is an integer, which follows every part of one digit.
+                match (split_fraction(after), fraction.trim_start_matches('0')) {
+                    (None, _) => key.push_str(fraction.trim_end_matches('0')),
+                    (Some(_), part) if part.len() <= 1 => key.push_str(part),
+                    (Some(_), part) => {
+                        key.push(':');
+                        append_integer(&mut key, part);
+                    }
+                }
+            }
+        }
+        // The terminator precedes every digit, so `1in` precedes `1.5in`.
+        key.push('\0');
+        if number_start == 1 && prefix == "-" {
+            let magnitude = key.split_off(number_start + 1);
+            key.extend(magnitude.chars().map(|character| char::from(!(character as u8))));
+        }
+        rest = tail;
     }
     key + rest
+}
+
+fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}
+
+/// The digits after the `.` that starts `text`, and the rest.
+fn split_fraction(text: &str) -> Option<(&str, &str)> {
+    text.strip_prefix('.').map(split_digits).filter(|(digits, _)| !digits.is_empty())
+}
+
+/// Appends the length of `digits`, and then the digits, both without leading zeros.
+fn append_integer(key: &mut String, digits: &str) {
+    let digits = digits.trim_start_matches('0');
+    key.extend(['0', u8::try_from(digits.len()).unwrap_or(u8::MAX).into()]);
+    key.push_str(digits);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn numbers_in_text_sort_by_value() {
+        let sequences: [&[&str]; 6] = [
+            &["-120.6", "-120.50", "-120", "-9", "-.5", "0", ".25", "0.5", "168.050", "168.1", "168.625"],
+            &["hose .75 in", "hose 1 in", "hose 1.25 in", "hose 1.5 in", "hose 10 in"],
+            &["1in", "1.5in", "1.55in"],
+            &["1", "1.1", "1.1.2", "1.1.10", "1.2", "1.9.0", "1.10.0", "1.20.0", "2"],
+            &["10.0.0.9", "10.0.0.10", "10.0.9.1", "10.0.10.1", "10.9.0.1", "10.10.0.1"],
+            &["crew 9", "crew 9a", "crew 13", "no.9", "no.13", "t-9", "t-13"],
+        ];
+        for sequence in sequences {
+            for pair in sequence.windows(2) {
+                assert!(build_natural_key(pair[0]) < build_natural_key(pair[1]), "{pair:?}");
+            }
+        }
+    }
 }

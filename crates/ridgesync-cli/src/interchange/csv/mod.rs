@@ -16,6 +16,7 @@ mod total_labels;
 mod totals;
 mod write;
 
+pub use header::parse_header;
 pub use number::convert_whole_float;
 pub use options::CsvOptions;
 pub use read::read_csv;
