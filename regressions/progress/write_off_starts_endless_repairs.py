@@ -6,12 +6,12 @@ from support.case import IS_CONTROL, check_condition
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_move, build_set
-from support.substitute import check_task_returned, create_log_gap
+from support.substitute import create_log_gap, locate_task, run_variants, upgrade_running_nodes
 
 REQUEST_TIMEOUT_S = 10
 
 
-def run_scenario(has_log_gap):
+def run_scenario(has_log_gap, has_old_entries):
     fleet = Fleet()
     archive = fleet.add_node("archive", is_archive=True)
     first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
@@ -41,10 +41,12 @@ def run_scenario(has_log_gap):
     editor.commit_operations(build_set(first, "task", d=2))
     mover.commit_operations(build_set(first, "task", b=2), build_move(first, "task", second))
     meet_archive(mover, editor)
+    if has_old_entries:
+        upgrade_running_nodes(fleet)
     restore_and_write_off()
     meet_archive(editor, crew)
-    check_task_returned(archive, first)
-    crew.commit_operations(build_move(first, "task", second))
+    if locate_task(archive, first, second, has_old_entries) == first:
+        crew.commit_operations(build_move(first, "task", second))
     crew.commit_operations(build_move(second, "task", first))
     meet_archive(crew, mover, editor)
     if not IS_CONTROL:
@@ -57,5 +59,4 @@ def run_scenario(has_log_gap):
     check_condition(all(value == {"b": 2, "c": 1, "d": 2} for value in fields.values()), f"the fields are {fields}")
 
 
-run_scenario(has_log_gap=True)
-run_scenario(has_log_gap=False)
+run_variants(run_scenario)

@@ -8,10 +8,10 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_move, build_set
-from support.substitute import check_task_returned, create_log_gap
+from support.substitute import create_log_gap, locate_task, run_variants, upgrade_running_nodes
 
 
-def run_scenario(has_log_gap):
+def run_scenario(has_log_gap, has_old_entries):
     fleet = Fleet()
     archive = fleet.add_node("archive", is_archive=True)
     first, second, third = (archive.create_board(name) for name in ("first", "second", "third"))
@@ -30,17 +30,19 @@ def run_scenario(has_log_gap):
     mover.sync_with(archive)
     for _ in range(2):
         editor.sync_with(archive, metered=True)
+    if has_old_entries:
+        upgrade_running_nodes(fleet)
     archive.restore_backup(backup)
     editor.sync_with(archive, metered=True)
     fleet.request_write_off(lost_id, archive)
     sync_through(archive, editor, crew)
-    check_task_returned(archive, first)
+    board = locate_task(archive, first, second, has_old_entries)
     # The mover was only offline, so no transaction is lost.
     sync_through(archive, mover)
     print("after the reissue:", archive.read_items(second))
     if IS_CONTROL:
         crew.sync_with(archive)
-    crew.commit_operations(build_move(second if IS_CONTROL else first, "task", third))
+    crew.commit_operations(build_move(second if IS_CONTROL else board, "task", third))
     sync_through(archive, crew, mover, editor)
     expected = {"priority": "urgent", "crew": 7, "note": "Two dogs"}
     for node in (archive, crew):
@@ -49,5 +51,4 @@ def run_scenario(has_log_gap):
     fleet.close()
 
 
-run_scenario(has_log_gap=True)
-run_scenario(has_log_gap=False)
+run_variants(run_scenario)

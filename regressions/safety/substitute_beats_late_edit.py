@@ -9,10 +9,10 @@ from support.clocks import set_persistent_clocks
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_create, build_move, build_set
-from support.substitute import check_task_returned, create_log_gap
+from support.substitute import create_log_gap, locate_task, run_variants, upgrade_running_nodes
 
 
-def run_scenario(has_log_gap):
+def run_scenario(has_log_gap, has_old_entries):
     fleet = Fleet()
     archive = fleet.add_node("archive", is_archive=True)
     source, destination = (archive.create_board(name) for name in ("source", "destination"))
@@ -33,20 +33,21 @@ def run_scenario(has_log_gap):
     # The archive's repair names the stamp of the new `priority` on `source`, without its value.
     for _ in range(2):
         editor.sync_with(archive, metered=True)
+    if has_old_entries:
+        upgrade_running_nodes(fleet)
     archive.restore_backup(backup)
     editor.sync_with(archive, metered=True)
     if IS_CONTROL:
         late.sync_with(archive)
     fleet.request_write_off(lost_id, archive)
     sync_through(archive, editor)
-    check_task_returned(archive, source)
+    board = locate_task(archive, source, destination, has_old_entries)
     sync_through(archive, late, editor)
     expected = {"priority": "high", "note": "Two dogs"}
     for node in (archive, late):
-        fields = node.read_items(source)["task"]["fields"]
+        fields = node.read_items(board)["task"]["fields"]
         check_condition(fields == expected, f"{node.name} shows {fields}, expected {expected}")
     fleet.close()
 
 
-run_scenario(has_log_gap=True)
-run_scenario(has_log_gap=False)
+run_variants(run_scenario)

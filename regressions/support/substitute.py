@@ -1,11 +1,17 @@
-"""Sets up an archive whose log lacks an operation on a task, so that it cannot search that task for lost versions."""
+"""Sets up an archive whose log lacks an operation on a task, so that it cannot search that task for lost versions.
+
+It then writes substitutes for written-off values, but only if their entries come from release 0.6.0 or earlier.
+"""
 
 import signal
+from collections.abc import Callable
 
+from support.case import IS_CONTROL
 from support.damage import flip_byte, get_database_path
 from support.fleet import Fleet, Node
 from support.meetings import complete_join, complete_meeting
 from support.operations import build_random_text, build_set
+from support.upgrades import upgrade_nodes, use_release_0_6
 
 
 def create_log_gap(fleet: Fleet, archive: Node, board: str, name: str = "note", value: object = "") -> None:
@@ -22,6 +28,23 @@ def create_log_gap(fleet: Fleet, archive: Node, board: str, name: str = "note", 
     archive.start().send_request("GET", f"/v1/boards/{board}/item/history?id=task")
 
 
-def check_task_returned(archive: Node, source: str) -> None:
-    """Checks that the write-off of its move has left `task` on `source`, also if the log has a gap."""
-    assert "task" in archive.read_items(source), archive.read_snapshot()
+def run_variants(run_scenario: Callable[..., None]) -> None:
+    """Calls `run_scenario` with and without a log gap, and then with a gap on release 0.6.0, which has no dots."""
+    run_scenario(has_log_gap=True, has_old_entries=False)
+    run_scenario(has_log_gap=False, has_old_entries=False)
+    use_release_0_6()
+    run_scenario(has_log_gap=True, has_old_entries=True)
+
+
+def upgrade_running_nodes(fleet: Fleet) -> None:
+    """Restarts each running node of `fleet` with the binary under test."""
+    upgrade_nodes(*(node for node in fleet.nodes if node.process))
+
+
+def locate_task(archive: Node, source: str, destination: str, has_old_entries: bool) -> str:
+    """Returns the board of `task` after its move's write-off. Only with substitutes does it stay on `destination`."""
+    # A control also runs on binaries without dots, which write substitutes for every entry.
+    has_substitutes = has_old_entries or (IS_CONTROL and "task" in archive.read_items(destination))
+    board = destination if has_substitutes else source
+    assert "task" in archive.read_items(board), f"has_old_entries is {has_old_entries}: {archive.read_snapshot()}"
+    return board
