@@ -2,8 +2,10 @@
 
 import atexit
 
+from . import _logging
 from .ridgesync import *  # noqa: F403
-from .ridgesync import LogLevel, set_logger
+
+set_logger = _logging.set_logger
 
 # A native thread that calls into an interpreter which is being finalized crashes the process.
-atexit.register(set_logger, None, LogLevel.ERROR)
+atexit.register(_logging.remove_logger_at_exit)

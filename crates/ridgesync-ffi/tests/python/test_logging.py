@@ -34,6 +34,27 @@ node.notify_network_changed()
 has_logged.wait()
 """
 
+# The logger's loop stands for retries of an upload to a log server that is unreachable.
+UNENDING_LOGGER_PROGRAM = """
+import sys, threading, time, ridgesync
+class Logger(ridgesync.Logger):
+    def log(self, record):
+        if sys.argv[2] == "replaces_itself":
+            ridgesync.set_logger(None, ridgesync.LogLevel.ERROR)
+        has_logged.set()
+        while True:
+            time.sleep(0.0001)
+has_logged = threading.Event()
+options = ridgesync.NodeOptions(
+    data_directory=sys.argv[1], listen_address="127.0.0.1:0", is_discovery_enabled=False
+)
+node = ridgesync.Node(options)
+ridgesync.set_logger(Logger(), ridgesync.LogLevel.INFO)
+node.notify_network_changed()
+has_logged.wait()
+node.shutdown()
+"""
+
 
 class QueueLogger(ridgesync.Logger):
     """Queues each record of `TESTED_TARGETS`, and then runs `after_record`."""
@@ -133,3 +154,10 @@ class LoggingTest(unittest.TestCase):
         self.node.shutdown()
         command = [sys.executable, "-I", "-c", EXITING_PROGRAM, str(self.data_directory)]
         subprocess.run(command, check=True, timeout=TIMEOUT_S)
+
+    def test_a_program_exits_although_its_logger_never_returns(self) -> None:
+        self.node.shutdown()
+        for mode in ("replaces_itself", "blocks"):
+            with self.subTest(mode=mode):
+                arguments = ["-I", "-c", UNENDING_LOGGER_PROGRAM, str(self.data_directory), mode]
+                subprocess.run([sys.executable, *arguments], check=True, timeout=TIMEOUT_S)
