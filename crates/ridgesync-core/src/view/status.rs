@@ -47,8 +47,10 @@ pub struct ReplicaStatus {
     /// Transactions of this device that no archive is known to store.
     pub unarchived_count: u64,
     /// Alerts of this device that no archive is known to store.
+    #[serde(default)]
     pub unarchived_alert_count: u64,
     /// Acknowledgements of this device that no archive is known to store.
+    #[serde(default)]
     pub unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that this tablet stores, and that no archive is known to store.
     pub undelivered_count: u64,
