@@ -27,7 +27,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 Each file begins with the common cause of its area.
 Each section is one bug: who found it, how it showed, its cause, its fix and its test.
 A section describes its bug as it stood then.
-The [known issues](../docs/known-issues.md) list those that are open.
+The [known issues](../README.md#known-issues) list those that are open.
 Ids such as K1 are those of the review of 0.4.0.
 
 | area | bugs |
