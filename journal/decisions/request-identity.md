@@ -1,6 +1,6 @@
 # The identity of a request
 
-> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each, and a board's id derives from its request.
+> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn.
 
 ## Problem
 
@@ -36,6 +36,8 @@ A state transfer and a snapshot have no identities. A stored entry grows by 9 by
 
 Deriving alone would diverge. A new board counts as empty at the visible cut, and a private one as covered by every archived entry. Both are false for a board that a replaced disk has created: an archive can write on it as soon as it has the name.
 So such a board is never private, and starts as unverified unless the log and the archives' list of foreign writes show that no visible entry touches it.
+
+**Withdrawn.** The derived ids [broke Atomic and stalled crews](../bugs/0.7/retried-board-creation.md).
 
 ## Left
 

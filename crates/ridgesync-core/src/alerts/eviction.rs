@@ -50,11 +50,11 @@ enum Class {
     },
     /// The user has sent or acknowledged it.
     Seen,
-    /// No archive has this device's acknowledgement.
+    /// No archive has this device's acknowledgement. From here on, each class has the whole capacity to itself.
     OwnUnarchivedAck,
     /// The user has yet to acknowledge it. On an archive, any holder's user may have.
     Unacknowledged,
-    /// It is never evicted, and takes no room from an unacknowledged one. `MAX_UNARCHIVED_COUNT` bounds these.
+    /// It is never evicted. `MAX_UNARCHIVED_COUNT` bounds these.
     OwnUnarchivedAlert,
 }
 
@@ -92,7 +92,7 @@ impl AlertLog {
         self.count_threads() > capacity.thread_count || self.count_records() > capacity.record_count
     }
 
-    /// The threads without which the log is within `capacity`, each with whether it gets a tombstone.
+    /// The threads that exceed `capacity`, each with whether it gets a tombstone.
     ///
     /// A class loses threads only if the log exceeds `capacity` without the lower ones, and then until a sixteenth is free.
     /// Within a class, the sender with the most threads loses its oldest, so one sender cannot displace the alerts of the others.
@@ -109,25 +109,26 @@ impl AlertLog {
         ranked.sort_unstable_by_key(|(rank, _)| *rank);
         let (mut thread_count, mut record_count, mut excess) =
             (self.count_threads(), self.count_records(), Vec::new());
-        let own_start = ranked.partition_point(|((class, ..), _)| *class < Class::OwnUnarchivedAlert);
-        let own_threads = ranked.split_off(own_start);
-        let mut last_class = None;
-        for ((class, .., id), thread) in ranked {
-            let is_first = last_class.replace(class) != Some(class);
-            if is_first && class == Class::Unacknowledged {
-                thread_count -= own_threads.len();
-                record_count -=
-                    own_threads.iter().map(|(_, thread)| thread.list_records(0).len()).sum::<usize>();
-            }
-            let sixteenths = if is_first { 16 } else { 15 };
-            if thread_count <= capacity.thread_count * sixteenths / 16
-                && record_count <= capacity.record_count * sixteenths / 16
-            {
+        for members in ranked.chunk_by(|(left, _), (right, _)| left.0 == right.0) {
+            let class = members[0].0.0;
+            if class == Class::OwnUnarchivedAlert {
                 break;
+            } else if class >= Class::OwnUnarchivedAck {
+                thread_count = members.len();
+                record_count = members.iter().map(|(_, thread)| thread.list_records(0).len()).sum();
             }
-            (thread_count, record_count) = (thread_count - 1, record_count - thread.list_records(0).len());
-            // Without a tombstone, the own tier of each peer would bring it back.
-            excess.push((id, id.sender() == holder.device || thread.is_in_scope(&holder.own_scope)));
+            for (index, &((.., id), thread)) in members.iter().enumerate() {
+                let sixteenths = if index == 0 { 16 } else { 15 };
+                if thread_count <= capacity.thread_count * sixteenths / 16
+                    && record_count <= capacity.record_count * sixteenths / 16
+                {
+                    break;
+                }
+                (thread_count, record_count) =
+                    (thread_count - 1, record_count - thread.list_records(0).len());
+                // Without a tombstone, the own tier of each peer would bring it back.
+                excess.push((id, id.sender() == holder.device || thread.is_in_scope(&holder.own_scope)));
+            }
         }
         excess
     }

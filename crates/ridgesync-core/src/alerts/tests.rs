@@ -85,7 +85,7 @@ fn eviction_takes_relayed_threads_first_and_unacknowledged_ones_last() {
         let excess = log.list_excess(Capacity { thread_count, record_count: 99 }, &holder);
         assert_eq!(
             excess,
-            expected[..if thread_count == 0 { 7 } else { 8 - thread_count.max(2) }],
+            expected[..if thread_count == 0 { 7 } else { 8 - thread_count.max(3) }],
             "thread_count {thread_count}"
         );
     }

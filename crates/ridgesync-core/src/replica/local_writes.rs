@@ -3,8 +3,7 @@
 use super::log::append_entry;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
-use super::requested_boards::create_requested_board;
-use super::requests::record_request;
+use super::requests::{publish_board_request, record_request};
 use super::tasks::closed_boards::{forget_automatic_leaves, update_closing};
 use super::tasks::due_slots::repair_boards;
 use super::tasks::future_stamps::FutureStamps;
@@ -61,15 +60,14 @@ impl<S: Store> Replica<S> {
         }
         Ok(self.run_staged(|staging, _| {
             drop_gateway_boards(staging)?;
-            if let Some(request_id) = request_id {
-                let id = create_requested_board(staging, name, request_id)?;
-                return record_request(staging, Some(request_id), RequestOutcome::BoardCreated { id })
-                    .map(|()| id);
-            }
             let board = staging.author.allocate_board_id(&staging.state, name);
             staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
             staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
-            mark_private(staging, board).map(|()| board)
+            mark_private(staging, board)?;
+            if let Some(request_id) = request_id {
+                publish_board_request(staging, request_id, board)?;
+            }
+            record_request(staging, request_id, RequestOutcome::BoardCreated { id: board }).map(|()| board)
         })?)
     }
 

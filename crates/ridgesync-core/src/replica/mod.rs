@@ -21,7 +21,6 @@ mod presentation;
 mod private_boards;
 mod recovery;
 mod reports;
-mod requested_boards;
 mod requests;
 mod sharing;
 mod staging;
@@ -53,9 +52,6 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// Equal at two starts only if the store has not been replaced by a copy between them. By default it is `seed`.
     pub lineage: u64,
-    /// Equal at every start of this device, also after a restore, and unknown to clients. The ids of the boards that are
-    /// created with a `request_id` derive from it. By default it is 0.
-    pub secret: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
     /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
@@ -82,7 +78,6 @@ impl ReplicaConfig {
             is_archive,
             seed,
             lineage: seed,
-            secret: 0,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
@@ -91,15 +86,8 @@ impl ReplicaConfig {
     }
 
     fn to_settings(self) -> Settings {
-        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, secret, .. } = self;
-        Settings {
-            run: RunId::from_seed(seed),
-            secret,
-            relay_budget_bytes,
-            retention_s,
-            min_coalesced_count,
-            tuning,
-        }
+        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
+        Settings { run: RunId::from_seed(seed), relay_budget_bytes, retention_s, min_coalesced_count, tuning }
     }
 }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
+use super::log::append_entry;
 use super::staging::Staging;
 use crate::duplicates::{list_announced_requests, may_come_from};
 use crate::entry::RequestHash;
@@ -156,6 +157,17 @@ fn find_returned_request(
         _ => {}
     }
     Ok(is_match.then_some(outcome))
+}
+
+/// Commits an entry without operations on the new `board`, by which a restored device learns `request_id` again.
+pub fn publish_board_request(
+    staging: &mut Staging<impl Store>,
+    request_id: &str,
+    board: BoardId,
+) -> Result<(), StoreError> {
+    let stamp = staging.state.issue_stamp(staging.wall_s);
+    let identity = RequestIdentity::new(request_id).derive_board_identity();
+    append_entry(staging, stamp, Some(identity), &[(board, Vec::new())]).map(drop)
 }
 
 /// The board that `request_id` created on a disk that was since replaced.

@@ -1,7 +1,6 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
 mod base_snapshots;
-mod board_creations;
 mod fetched_history;
 mod hash_collisions;
 mod log_gaps;

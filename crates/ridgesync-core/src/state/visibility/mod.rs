@@ -96,8 +96,6 @@ pub(crate) enum VisibilityEvent {
     TransactionsListed(DotSet),
     /// An archive whose log has gaps computes its boards without the void copies and the lost versions.
     ReplayedWithGaps,
-    /// Like `BoardsCreated`, for boards that a replaced disk may have created before, so that visible entries can touch them.
-    BoardsRecreated(BoardSet),
 }
 
 impl VisibilityEvent {
@@ -123,11 +121,6 @@ impl VisibilityEvent {
             }
             Self::BoardsCreated(boards) | Self::BoardsRestored(boards) => {
                 return state.create_boards(&boards, store).map(Some);
-            }
-            Self::BoardsRecreated(boards) => {
-                let change = state.show_empty_boards(&boards, store)?;
-                state.mark_defective(Defect::Unverified, &boards);
-                return Ok(Some(change));
             }
             Self::SlotsRelabeled(relabelings) => return Ok(Some(state.relabel_slots(&relabelings))),
             Self::ReplayedWithGaps => return state.replay_with_gaps(store).map(Some),
@@ -318,14 +311,6 @@ impl State {
         if !omitted.is_empty() {
             self.log.insert_coverage(Scope::Only(boards.clone()), &omitted);
         }
-        self.show_empty_boards(boards, store)
-    }
-
-    fn show_empty_boards(
-        &mut self,
-        boards: &BoardSet,
-        store: &dyn StoreReader,
-    ) -> Result<Change, StoreError> {
         self.directory.mark_unshared(&boards.iter().filter(|board| board.creator() == self.device).collect());
         let (added, change) = (boards.difference(self.active()), self.activate_boards(boards));
         self.replay_detached_commits(&added, store).map(|()| change)
