@@ -12,6 +12,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | entry | decision |
 |---|---|
 | [aged-boards](decisions/aged-boards.md) | Returning tasks, heads and gateways after 120 days of history. |
+| [alert-order-and-positions](decisions/alert-order-and-positions.md) | A future date passes only to the boards that it comes from. A relay names the alerts that it withholds, and a join renumbers those that it had withheld. |
 | [alerts](decisions/alerts.md) | Alerts are a log of their own, which each device follows by one position per peer and tier. A meeting without news costs under 30 bytes and no round trip. |
 | [ambiguous-input](decisions/ambiguous-input.md) | An import refuses a file with two readings, and the API an integer that it cannot store exactly. |
 | [api-connections](decisions/api-connections.md) | Half-closed clients, JSON memory and exact numbers. |
@@ -44,6 +45,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [command-line](decisions/command-line.md) | The allocator, repeated imports and reading CSV. |
 | [commit-latency](decisions/commit-latency.md) | Short units of background work. |
 | [compressed-slots](decisions/compressed-slots.md) | Boards load as zstd chunks, and a start reads no slot. Paging from disk is designed, and not built. |
+| [concurrent-key-rotations](decisions/concurrent-key-rotations.md) | Each rotation has a random id and its own key, and members seal under the combination of all latest keys. So two withdrawals that do not know of each other both hold. |
 | [continuous-integration](decisions/continuous-integration.md) | Skips, mutants and parallel stages. |
 | [contradictions-0.4](decisions/contradictions-0.4.md) | Contradictions in the documents of 0.4.0 |
 | [coverage-and-steps](decisions/coverage-and-steps.md) | Record what is covered instead of gaps, so that a step resumes from any peer. |
@@ -76,7 +78,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [link-class](decisions/link-class.md) | Declared and measured links. |
 | [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
-| [local-history](decisions/local-history.md) | In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
+| [local-history](decisions/local-history.md) | **Superseded.** In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
@@ -85,10 +87,14 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [neighborhoods](decisions/neighborhoods.md) | Which boards a tablet carries for others. Link boards by IP address and the stages **superseded** by gateways and session-streams. |
 | [net-differences](decisions/net-differences.md) | Send each slot's net change. Its codec **superseded** by state-transfer-codec, and the values of hidden slots by move-rules. |
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
+| [notice-exchange](decisions/notice-exchange.md) | Peers compare ranges of keys in turns of limited length, and send each missing notice as soon as the lower keys are settled. Notices are not scoped to boards. |
 | [operations](decisions/operations.md) | A backup reads the data directory through a SQLite snapshot, outside the API. A delegate is an intermediate certificate with a range of indexes, which one notice revokes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
+| [promises-0.7](decisions/promises-0.7.md) | The manual's promises for attachments, restricted boards, assignments, generated ids, backups, bundles and enrollment, with the ids that the cases use. |
+| [reading-format-6](decisions/reading-format-6.md) | The present types read format 6, and a thread-local flag tells them which fields it lacks. |
 | [real-machines-0.4](decisions/real-machines-0.4.md) | Runs of 0.4.0 over lossy links and under faults, and the link measurement that they corrected. |
 | [recorded-facts](decisions/recorded-facts.md) | Recorded facts: lost moves, suffixes, increases and runs |
+| [recovery-limits](decisions/recovery-limits.md) | Which values got a second copy, and the attempts at an archive's received entries and at a tablet that has lost two files. |
 | [redial](decisions/redial.md) | A silent uplink's session moves to a new connection with its byte stream, and others take over only after a probe. |
 | [relay-budget](decisions/relay-budget.md) | What gives way when a relay is full. |
 | [relay-throughput](decisions/relay-throughput.md) | Bulk frames on fast links. |
@@ -103,7 +109,9 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
+| [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn. |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
+| [restricted-board-marker](decisions/restricted-board-marker.md) | The top 16 bits of a restricted board's counter are fixed. A board without that marker is ordinary, and one with it is withheld until its name or a value has arrived. |
 | [restricted-boards](decisions/restricted-boards.md) | Values are sealed as text at the node's API, and reads go through one presented view with decrypted copies. Keys regress from the authority's, so a grant is one key and nothing further is stored. |
 | [retention](decisions/retention.md) | History is evicted for room, never for age alone, and the neighborhood's goes last. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
@@ -116,6 +124,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [shift-change-benchmark](decisions/shift-change-benchmark.md) | Many tablets at once on one machine: live peers, packet links over TUN devices, and what the printed bound means. |
 | [simulator-model](decisions/simulator-model.md) | The simulator's model |
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
+| [stamps-per-register](decisions/stamps-per-register.md) | Each field and the location of a task takes a later stamp only from what it overwrites, and the bounds name a register of a task by its birth. |
 | [state-parts](decisions/state-parts.md) | `State` became parts with private fields and their own events, so that each invariant has one owner. `Replica` became a staging area and ordered tasks. |
 | [state-transfer-codec](decisions/state-transfer-codec.md) | The codec of state transfers, and its floor. |
 | [state-transfer](decisions/state-transfer.md) | One staged transfer for catch-ups and joins. |
@@ -133,6 +142,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [upgrade-audits](decisions/upgrade-audits.md) | Why audits from 0.3.0 failed now and then, and the harder campaigns that found the next causes. |
 | [upgraded-tasks](decisions/upgraded-tasks.md) | Minimum versions keep an outdated copy pending where its slots must not be joined. |
 | [uploads](decisions/uploads.md) | Hashes for an upload's ids, and repairs coded against the upload. |
+| [version-dots](decisions/version-dots.md) | Each stamp of a task has the dot of its transaction, for 13% of a catch-up's bytes. |
 | [visible-difference](decisions/visible-difference.md) | Not attempted. Half of a `reference` difference and a fifth to two fifths of an `uneven` one is merge metadata. Deferring it is the only known way to 13 s, and each known form has a cost. |
 | [waiting-before-current](decisions/waiting-before-current.md) | What a tablet waits for besides its bytes, which waits of crews were removed, and why the upload and the download do not overlap. |
 | [write-offs](decisions/write-offs.md) | Declaring a lost transaction empty, and its return. |
@@ -144,7 +154,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 Each file begins with the common cause of its area.
 Each section is one bug: who found it, how it showed, its cause, its fix and its test.
 A section describes its bug as it stood then.
-The [known issues](../docs/known-issues.md) list those that are open.
+The [known issues](../README.md#known-issues) list those that are open.
 Ids such as K1 are those of the review of 0.4.0.
 
 | area | bugs |
@@ -167,4 +177,85 @@ Ids such as K1 are those of the review of 0.4.0.
 
 Each has a file of its own.
 
-
+- [The interfaces omitted five facts about alerts](bugs/0.7/alert-interfaces-omit-facts.md)
+- [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
+- [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
+- [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
+- [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
+- [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
+- [A verified backup had a damaged attachment](bugs/0.7/backup-verifies-damaged-attachment.md)
+- [A blocked checkpoint counted as a success](bugs/0.7/blocked-checkpoint-is-not-reported.md)
+- [An unread standard error stopped the node](bugs/0.7/blocked-log-blocks-writes.md)
+- [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
+- [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
+- [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
+- [The change stream lists forbidden boards](bugs/0.7/change-stream-lists-forbidden-boards.md)
+- [A closing ended the relaying of its board's alerts](bugs/0.7/closing-ends-relaying-of-alerts.md)
+- [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
+- [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
+- [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
+- [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
+- [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
+- [After an archive's `compact`, a leader's live crew mate got no further edits](bugs/0.7/expiry-before-rebase-stalls-crew-mate.md)
+- [A backlog of expiries took a meeting for every 230 deleted tasks](bugs/0.7/expiry-lags-on-uplinks.md)
+- [An export dropped a pending supply's counters](bugs/0.7/export-drops-pending-counters.md)
+- [A commit was acknowledged although the board mirror had failed](bugs/0.7/failed-board-mirror-is-acknowledged.md)
+- [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
+- [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
+- [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
+- [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
+- [`find` missed shown values and imported names](bugs/0.7/find-misses-shown-values.md)
+- [A follower never joins a reopened and assigned board](bugs/0.7/follower-misses-reopened-board.md)
+- [The directories of 0.6.0 were decoded with later types](bugs/0.7/format-6-was-misread.md)
+- [A full disk discarded revocations and other notices](bugs/0.7/full-disk-drops-notices.md)
+- [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
+- [A live relay with a nearly full budget stopped passing edits on](bugs/0.7/full-relay-skips-neighborhood.md)
+- [A full tablet evicted a new alert on arrival](bugs/0.7/full-tablet-evicts-newest-alert.md)
+- [A full tablet deleted the only copy of its acknowledgement](bugs/0.7/full-tablet-evicts-own-acknowledgement.md)
+- [A contact in the future hid a stale device](bugs/0.7/future-contact-hides-stale-device.md)
+- [Generated ids repeat after a restart](bugs/0.7/generated-ids-repeat-after-restart.md)
+- [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
+- [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
+- [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
+- [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
+- [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
+- [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
+- [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
+- [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
+- [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
+- [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
+- [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)
+- [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
+- [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
+- [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
+- [A rebuilt archive forgot the fleet](bugs/0.7/rebuilt-archive-forgets-fleet.md)
+- [A recovery evicted the alerts of the tablet's own boards](bugs/0.7/recovery-evicts-alert-of-joining-board.md)
+- [A recovery forgot `keep_closed`](bugs/0.7/recovery-forgets-closings.md)
+- [A recovery forgot which commit was the retry](bugs/0.7/recovery-forgets-lineage.md)
+- [After a restore or a repaired mirror, one damaged file hid acknowledged commits](bugs/0.7/recovery-hides-own-commits.md)
+- [A relay did not return lost alerts behind a kilobyte of later ones](bugs/0.7/relay-does-not-return-lost-alerts.md)
+- [A removed `store/reserve` kept the disk full until a restart](bugs/0.7/removed-reserve-keeps-disk-full.md)
+- [A reply never confirmed an archive's own transactions](bugs/0.7/reply-confirms-nothing-to-archive.md)
+- [Two requests with one 48-bit hash were taken for one](bugs/0.7/request-hash-collision.md)
+- [A conflict on a restricted board lacks its title](bugs/0.7/restricted-conflict-lacks-title.md)
+- [A retried `assignment set` undoes a later reassignment](bugs/0.7/retried-assignment-undoes-later-one.md)
+- [A retried creation gives a second board](bugs/0.7/retried-board-creation.md)
+- [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
+- [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
+- [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
+- [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
+- [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
+- [A tablet whose process stalled during its claim downloaded beside its leader](bugs/0.7/stalled-tablet-leads-too.md)
+- [Each status read every request id, and polling it filled the disk](bugs/0.7/status-reads-every-request-id.md)
+- [An id with a suffix preceded the same id without one](bugs/0.7/suffixed-id-precedes-its-stem.md)
+- [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
+- [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
+- [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
+- [A move showed a written-off value without its transaction](bugs/0.7/unarchived-move-shows-written-off-value.md)
+- [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
+- [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
+- [An archive's long entry never got a new holder on an uplink](bugs/0.7/uplink-peer-gets-no-second-copy.md)
+- [`if_match` accepted a stale write on a pending task](bugs/0.7/version-tag-of-pending-task.md)
+- [Each move grew with the void copies of its task](bugs/0.7/void-copies-enlarge-moves.md)
+- [A void copy with an equal stamp made holders differ](bugs/0.7/void-copy-with-equal-stamp.md)
+- [A withdrawal after a restore undoes itself and the earlier one](bugs/0.7/withdrawal-after-restore-regrants.md)
