@@ -1,6 +1,6 @@
 """Expected: a device that stores both boards of a move shows all of it or none (Atomic), and so does its crew mate.
-In the faulty build a restored tablet that repeats a board's creation shows that board empty, although its cut has a move
-to it: the task is on neither board. A mate that joins there gets the same. The control restores no backup.
+In the faulty build a restored tablet that repeats a board's creation shows that board empty, although its cut has a
+move to it: the task is on neither board. A mate that joins there gets the same. The control restores no backup.
 """
 
 from support.case import IS_CONTROL, check_condition
