@@ -48,7 +48,7 @@ enum Class {
     Cached {
         is_unarchived: bool,
     },
-    /// The user has sent or acknowledged it.
+    /// The user has sent or acknowledged it. The latest stay, up to a sixteenth of the capacity, so that a sender sees who acknowledges.
     Seen,
     /// No archive has this device's acknowledgement. From here on, each class has the whole capacity to itself.
     OwnUnarchivedAck,
@@ -117,7 +117,9 @@ impl AlertLog {
                 thread_count = members.len();
                 record_count = members.iter().map(|(_, thread)| thread.list_records(0).len()).sum();
             }
-            for (index, &((.., id), thread)) in members.iter().enumerate() {
+            let kept_count = if class == Class::Seen { capacity.thread_count / 16 } else { 0 };
+            let evictable = &members[..members.len().saturating_sub(kept_count)];
+            for (index, &((.., id), thread)) in evictable.iter().enumerate() {
                 let sixteenths = if index == 0 { 16 } else { 15 };
                 if thread_count <= capacity.thread_count * sixteenths / 16
                     && record_count <= capacity.record_count * sixteenths / 16
