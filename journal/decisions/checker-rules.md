@@ -80,7 +80,7 @@ on an entry that the simulator has damaged, or that a full disk made it drop, un
 - A late pair fails only `fleet campaign --deadlines`. A meeting that is too short for a transfer counts for none of it.
 - Only archives answer requests through relays, so without one a relay owes no archived entry through an uplink or after its expiry.
 - A written-off transaction may take effect or not. Its items and its boards' counts are checked only for equality at the end, and
-  after the write-off its causal past may appear after its successors.
+  after the write-off its causal past may appear after its successors. That past is due once a chain of meetings could bring it.
 - Memory is about two bits for each device and transaction, on top of the scenario. Ten times the default fleet does not fit.
 
 ## History files

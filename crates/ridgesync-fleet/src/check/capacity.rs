@@ -338,7 +338,11 @@ impl<'a> AssuredFlood<'a> {
             if is_archive {
                 let received = knowledge.holdings.collect_received();
                 let closed = knowledge.closed.take().unwrap_or_else(|| run.entries.create_empty_frontier());
-                let closed = run.causality.find_closed_frontier(closed, &received.to_frontier(run.entries));
+                let closed = knowledge.holdings.extend_closed_frontier(
+                    run,
+                    closed,
+                    &received.to_frontier(run.entries),
+                );
                 let entries = EntrySet::from_frontier(run.entries, knowledge.closed.insert(closed));
                 knowledge.known_archived = knowledge.known_archived.union(&entries);
                 knowledge.archive_times.insert(device, at);

@@ -12,6 +12,7 @@ use ridgesync_core::DeviceId;
 use super::authorship::{DiskEvent, SentOperation, resolve_commit};
 use super::drops::check_drop;
 use super::entries::Frontier;
+use super::entry_set::EntrySet;
 use super::findings::Findings;
 use super::holdings::HoldingsEvent;
 use super::item_logs::{ItemLogs, OperationPast};
@@ -223,7 +224,7 @@ impl DeviceChecker<'_> {
         let step = Step::new(run.entries, record, &mut self.state.active_boards);
         let previous_closure = if self.is_traced() { self.state.closure.clone() } else { Frontier::new() };
         let new_entries = self.state.apply_step(run, self.device, record, &step, &mut self.result.findings);
-        self.trace_step(at, &step, &previous_closure);
+        self.trace_step(at, &step, &previous_closure, &new_entries);
         for &board in &step.removed_boards {
             if self.state.requested_boards.contains(board) {
                 self.report(Promise::Available, at, || {
@@ -432,12 +433,11 @@ impl DeviceChecker<'_> {
         devices[self.device].archive || devices.len() <= MAX_TRACED_DEVICE_COUNT
     }
 
-    fn trace_step(&mut self, at: f64, step: &Step, previous_closure: &Frontier) {
-        let chains = self.run.entries.chains.iter().zip(&self.state.closure).zip(previous_closure);
-        for ((chain, &end), _) in chains.filter(|((_, end), previous_end)| end > previous_end) {
-            self.result.holdings_events.push((at, HoldingsEvent::Shown(chain.entries.start..end)));
-        }
+    fn trace_step(&mut self, at: f64, step: &Step, previous_closure: &Frontier, new_entries: &[u32]) {
         if self.is_traced() {
+            for range in self.collect_shown_entries(at, previous_closure, new_entries).ranges() {
+                self.trace_event(at, HoldingsEvent::Shown(range));
+            }
             for &head in &step.snapshot_heads {
                 let chain = &self.run.entries.chains[self.run.entries.get(head).chain as usize];
                 self.trace_event(at, HoldingsEvent::Shown(chain.entries.start..head + 1));
@@ -446,6 +446,24 @@ impl DeviceChecker<'_> {
         if !(step.activated_boards.is_empty() && step.removed_boards.is_empty()) {
             self.trace_active_boards(at);
         }
+    }
+
+    /// The chain prefixes that a step has extended beyond `previous_closure`. After a write-off a successor does not prove
+    /// that a transaction on an active board has arrived, so that one counts only once it is in `new_entries`.
+    fn collect_shown_entries(&self, at: f64, previous_closure: &Frontier, new_entries: &[u32]) -> EntrySet {
+        let chains = self.run.entries.chains.iter().zip(&self.state.closure).zip(previous_closure);
+        let prefixes: EntrySet = chains
+            .filter(|((_, end), previous_end)| end > previous_end)
+            .map(|((chain, &end), _)| chain.entries.start..end)
+            .collect();
+        if self.run.write_off_past.is_none() {
+            return prefixes;
+        }
+        let select_unordered =
+            |entry: u32| self.run.is_order_written_off(entry, at).then_some(entry..entry + 1);
+        let absent = self.state.absent.ones().filter_map(|entry| select_unordered(entry as u32)).collect();
+        let late = new_entries.iter().filter_map(|&entry| select_unordered(entry)).collect();
+        prefixes.difference(&absent).union(&late)
     }
 
     fn trace_active_boards(&mut self, at: f64) {

@@ -227,7 +227,8 @@ fn count_undelivered(run: &Run, live_devices: &[LiveDevice], ending: &mut Ending
             .retain(|&entry| run.entries.is_within(entry, &assured) && device.knowledge.can_have_set_up());
         if !undelivered.is_empty() {
             // A transaction is due only if its whole causal past had a chain of meetings too.
-            let closed = run.causality.find_closed_frontier(run.entries.create_empty_frontier(), &assured);
+            let empty = run.entries.create_empty_frontier();
+            let closed = device.knowledge.holdings.extend_closed_frontier(run, empty, &assured);
             undelivered.retain(|&entry| run.entries.is_within(entry, &closed));
         }
         undelivered

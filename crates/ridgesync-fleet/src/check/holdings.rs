@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
+use super::entries::Frontier;
 use super::entry_set::EntrySet;
 use super::run::Run;
 
 /// A change of one device that its history shows.
 pub(super) enum HoldingsEvent {
-    /// It shows these entries, or entries that they happen before.
+    /// It shows these entries, or entries that they happen before. After a write-off, the latter excludes the transactions
+    /// that its active boards still lack.
     Shown(Range<u32>),
     /// Relay data that a full disk was allowed to drop, or archived entries that an injected fault damaged.
     Removed(EntrySet),
@@ -108,6 +110,16 @@ impl Holdings {
         if is_relay { self.offered.difference(expired).union(&custody) } else { custody }
     }
 
+    /// Extends `closed` by the entries of `available` whose predecessors it has. After a write-off the device can show
+    /// an entry without its causal past, for which the successors of that entry then do not wait.
+    pub fn extend_closed_frontier(&self, run: &Run, mut closed: Frontier, available: &Frontier) -> Frontier {
+        if run.write_off_past.is_some() {
+            let shown = self.shown.to_frontier(run.entries);
+            closed.iter_mut().zip(shown).for_each(|(end, shown_end)| *end = shown_end.max(*end));
+        }
+        run.causality.find_closed_frontier(closed, available)
+    }
+
     /// Whatever its budget and link, a device takes the transactions on its active boards whose causal past is offered.
     pub fn accept_own_transactions(&mut self, run: &Run, offer: &EntrySet) {
         let entries = run.entries;
@@ -119,6 +131,6 @@ impl Holdings {
                 run.causality.extend_closure(entries, &mut visible, entry, |_| {});
             }
         }
-        self.visible = EntrySet::from_frontier(entries, &visible);
+        self.visible = self.visible.union(&EntrySet::from_frontier(entries, &visible));
     }
 }

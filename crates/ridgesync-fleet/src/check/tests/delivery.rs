@@ -1,6 +1,6 @@
 //! Which missing transactions are undelivered, and which drops a full disk excuses.
 
-use ridgesync_core::{Dot, DotSet};
+use ridgesync_core::{Dot, DotSet, MissingTransactions};
 use serde_json::{Value, json};
 
 use super::script::{Script, build_meeting, build_write, get_dot};
@@ -188,4 +188,38 @@ fn a_damaged_entry_excuses_only_itself_and_its_successors() {
     script.show(C, 4.0, &dots[..2]);
     script.recorders[A].record_damage(5.0, &DotSet::from_iter([dots[1]]));
     assert_eq!(script.count_undelivered(), 1);
+}
+
+/// The archive c writes off b's first write, and shows b's second one. Both follow a's write on y, which c lacks.
+/// Returns the script and the id of a's write.
+fn build_write_off_script(later_events: &[Value]) -> (Script, Dot) {
+    let writes = [build_write(1, "a", &["y"]), build_write(3, "b", &["z"]), build_write(4, "b", &["z"])];
+    let mut script = Script::new(&[&writes, later_events].concat());
+    script.scenario.devices[C].archive = true;
+    let predecessor = script.commit(0);
+    script.show(B, 2.0, &[predecessor]);
+    let [written_off, successor] = [1, 2].map(|event| script.commit(event));
+    script.recorders[C].record_write_off(5.0, &MissingTransactions { first: written_off, last: written_off });
+    script.show(C, 6.0, &[successor]);
+    (script, predecessor)
+}
+
+#[test]
+fn the_past_of_a_written_off_entry_is_due_only_after_a_meeting_could_bring_it() {
+    let meeting = build_wifi_meeting(10, ["a", "c"]);
+    for (events, expected) in [(&[][..], 0), (&[meeting][..], 1)] {
+        assert_eq!(build_write_off_script(events).0.count_undelivered(), expected, "events {events:?}");
+    }
+}
+
+#[test]
+fn an_archive_passes_on_the_past_of_a_written_off_entry_only_after_showing_it() {
+    for (is_shown, expected) in [(false, 0), (true, 1)] {
+        let (mut script, predecessor) = build_write_off_script(&[build_wifi_meeting(10, ["a", "c"])]);
+        script.recorders[A].record_restart(7.0, Disk::Wiped, &[X, Y], &DotSet::new());
+        if is_shown {
+            script.show(C, 8.0, &[predecessor]);
+        }
+        assert_eq!(script.count_undelivered(), expected, "is_shown {is_shown}");
+    }
 }

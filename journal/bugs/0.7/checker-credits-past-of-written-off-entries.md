@@ -1,0 +1,26 @@
+# The checker took the past of a written-off entry as delivered
+
+**Found by** CI's simulated campaign `--relays-only --retries 5 --alert-interval 8`, seed 69.
+
+**How it showed.** `undelivered_count is 12; the first: hq lacks 1000002007b812a-275`, with at most 1,484 held back and 814 written off.
+The seed had passed before entries became longer, so the first guess was a stalled relay.
+
+**What happens in the run.** The archive is restored to time 0, and its only link is a courier with a budget of 120,000 bytes. That budget is full on each
+final trip, and each trip brings the archive further entries. With six more trips before the write-off, all six devices equal the archive and nothing is written off.
+Without the write-off, the unchanged meetings leave no pair undelivered. The courier first stores entry 275 after its last meeting with the archive, and the
+checker itself never counts on this courier (it has no *room*).
+
+In its last meeting the archive receives entry 1320 of another tablet, but not 1292 to 1319, and the scenario's last event writes those off. The archive then
+shows 1320. That entry follows 275 only through written-off ones, and [that order is lost](../../../docs/reference/guarantees.md#lost-and-old-disks).
+
+**Cause.** The checker's rule of causal order excused 275. But its delivery check still credited the archive with the whole causal past of all that it shows, as
+if a meeting had brought it. So 275 was due, although no chain of meetings could deliver it. The same credit made the checker expect the archive to pass 275 on.
+
+**Fix.** In the checker; the engine is unchanged. A transaction in the past of a write-off that an active board still lacks is credited only when the device
+shows it, or when a meeting offers it. Successors of what the device shows stay due without that past. Runs without a write-off are judged as before.
+A transaction on other boards than the device's is still credited, since clients cannot see whether it has arrived. That can only report too much.
+
+**Test.** `the_past_of_a_written_off_entry_is_due_only_after_a_meeting_could_bring_it` and
+`an_archive_passes_on_the_past_of_a_written_off_entry_only_after_showing_it`. Each also has the case in which the transaction is still reported as undelivered.
+
+**Cost.** In a run with a write-off, the checker scans a device's absent transactions at each step. Not measured.
