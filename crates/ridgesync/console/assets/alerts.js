@@ -2,7 +2,7 @@
 
 import { getJson, isOutcomeUnknown, requestJson } from "./api.js";
 import { createChecklist } from "./controls.js";
-import { labelBoards, listBoards, loadBoardNames } from "./directory.js";
+import { findBoard, labelBoards, listBoards, loadBoardNames } from "./directory.js";
 import {
   createButton,
   createElement,
@@ -24,6 +24,7 @@ import { showNotice } from "./notices.js";
  * @property {string} device_name
  * @property {number} sent_at_s
  * @property {string[]} acknowledged_by
+ * @property {string[]} [acknowledged_by_revoked]
  * @property {boolean} is_own
  * @property {boolean} is_acknowledged
  * @property {boolean} is_archived
@@ -35,13 +36,18 @@ const BANNER_ALERT_COUNT = 3;
 const PAGE_ALERT_COUNT = 50;
 const MAX_NAMED_BOARD_COUNT = 5;
 const MAX_TEXT_LENGTH = 1024;
-/** A tap this soon after the alerts have moved was meant for another alert. */
+/** A tap this soon after the alerts have moved was meant for another control. */
 const DOUBLE_TAP_INTERVAL_MS = 500;
 
 export class AlertView {
   #listedCount = PAGE_ALERT_COUNT;
   /** The ids of the unacknowledged alerts in the banner, and when they last replaced others. */
   #banner = { ids: "", changeTimeMs: -Infinity };
+  /** All unacknowledged alerts, oldest first, and the count and latest ids with which they were loaded. */
+  #open = { alerts: /** @type {Alert[]} */ ([]), signature: "" };
+  /** @type {Map<string, number>} For each unacknowledged alert, the index of the refresh that first listed it. */
+  #arrivalIndexes = new Map();
+  #refreshCount = 0;
   #requestRefresh;
 
   /** @param {() => void} requestRefresh */
@@ -52,27 +58,50 @@ export class AlertView {
 
   async refresh() {
     const isListShown = !getElement("alerts-view").hidden;
-    /** @type {[AlertList, AlertList | null]} */
+    /** @type {[Alert[], AlertList | null]} */
     const [open, all] = await Promise.all([
-      getJson("v1/alerts", { unacknowledged: true, limit: BANNER_ALERT_COUNT }),
+      this.#loadOpenAlerts(),
       isListShown ? getJson("v1/alerts", { limit: this.#listedCount }) : null,
     ]);
-    const alerts = [...open.alerts, ...(all?.alerts ?? [])];
-    const getBoardName = await loadBoardNames(alerts.flatMap(({ boards }) => boards.slice(0, MAX_NAMED_BOARD_COUNT)));
-    this.#renderBanner(open, getBoardName);
+    const shown = [...new Set([...this.#findLastArrival(open), ...open.slice(-BANNER_ALERT_COUNT).reverse()])];
+    const getBoardName = await loadBoardNames([...shown, ...(all?.alerts ?? [])].flatMap(listNamedBoards));
+    this.#renderBanner(shown, open, getBoardName);
     if (all) this.#renderList(all, getBoardName);
   }
 
-  /** @param {AlertList} list @param {(board: string) => string} getBoardName */
-  #renderBanner({ alerts, total_count: totalCount }, getBoardName) {
-    const ids = alerts.map(({ id }) => id).join();
-    if (ids !== this.#banner.ids)
-      this.#banner = { ids, changeTimeMs: this.#banner.ids ? performance.now() : -Infinity };
-    const rows = [...alerts].reverse().map((alert) => this.#createRow(alert, getBoardName, []));
-    if (totalCount > alerts.length)
-      rows.push(createParagraph(`${formatCount(totalCount - alerts.length, "earlier alert")} to acknowledge.`));
-    updateChildren(getElement("alert-banner"), rows);
-    getElement("alerts-tab").textContent = totalCount ? `Alerts (${totalCount})` : "Alerts";
+  /** Polls one page. A longer list is loaded only when that page or the count has changed. */
+  async #loadOpenAlerts() {
+    /** @type {AlertList} */
+    const page = await getJson("v1/alerts", { unacknowledged: true, limit: PAGE_ALERT_COUNT });
+    const signature = [page.total_count, ...page.alerts.flatMap((alert) => [alert.id, alert.is_sender_revoked])].join();
+    if (signature !== this.#open.signature)
+      this.#open = { alerts: page.total_count > page.alerts.length ? await listOpenAlerts() : page.alerts, signature };
+    return this.#open.alerts;
+  }
+
+  /** Returns at most one alert: of those that arrived last, the latest. @param {Alert[]} open */
+  #findLastArrival(open) {
+    this.#refreshCount += 1;
+    const getIndex = (/** @type {Alert} */ { id }) => this.#arrivalIndexes.get(id) ?? this.#refreshCount;
+    this.#arrivalIndexes = new Map(open.map((alert) => [alert.id, getIndex(alert)]));
+    return open.toSorted((left, right) => getIndex(left) - getIndex(right)).slice(-1);
+  }
+
+  /** @param {Alert[]} shown @param {Alert[]} open @param {(board: string) => string} getBoardName */
+  #renderBanner(shown, open, getBoardName) {
+    const rows = shown.map((alert) => this.#createRow(alert, getBoardName, []));
+    if (shown[0] !== open.at(-1))
+      rows[0].firstElementChild?.prepend(createParagraph("Arrived late: a later alert is below.", "message warning"));
+    if (open.length > shown.length)
+      rows.push(createParagraph(`${formatCount(open.length - shown.length, "earlier alert")} to acknowledge.`));
+    const banner = getElement("alert-banner");
+    updateChildren(banner, rows);
+    const ids = shown.map(({ id }) => id).join();
+    if (ids !== this.#banner.ids) {
+      this.#banner = { ids, changeTimeMs: performance.now() };
+      banner.scrollTop = 0;
+    }
+    getElement("alerts-tab").textContent = open.length ? `Alerts (${open.length})` : "Alerts";
   }
 
   /** @param {AlertList} list @param {(board: string) => string} getBoardName */
@@ -103,22 +132,40 @@ export class AlertView {
       const outcome = isOutcomeUnknown(error) ? "may not be saved" : "is not saved";
       showNotice("write", `The acknowledgement ${outcome}. ${formatError(error)}`, "failure");
     });
-    this.#requestRefresh();
+    this.#open.signature = "";
+    dispatchEvent(new Event("formsubmitted"));
   }
+}
+
+/** Returns all unacknowledged alerts, oldest first. */
+export async function listOpenAlerts() {
+  return /** @type {AlertList} */ (await getJson("v1/alerts", { unacknowledged: true })).alerts;
+}
+
+/** Returns the boards that the line of `alert` names, this device's first. @param {Alert} alert */
+function listNamedBoards({ boards }) {
+  const sorted = boards.toSorted((left, right) => Number(!findBoard(left)) - Number(!findBoard(right)));
+  return sorted.slice(0, MAX_NAMED_BOARD_COUNT);
 }
 
 /** @param {Alert} alert @param {(board: string) => string} getBoardName */
 function describeOrigin(alert, getBoardName) {
   const otherCount = alert.boards.length - MAX_NAMED_BOARD_COUNT;
-  const boards = alert.boards.slice(0, MAX_NAMED_BOARD_COUNT).map(getBoardName).join(", ");
+  const boards = listNamedBoards(alert).map(getBoardName).join(", ");
   const sender = isolateText(alert.device_name) + (alert.is_sender_revoked ? " (revoked: check this alert)" : "");
   return `From ${sender} to ${boards}${otherCount > 0 ? ` and ${otherCount} more` : ""}, ${formatTime(alert.sent_at_s)}`;
 }
 
 /** @param {Alert} alert */
-function describeDelivery({ acknowledged_by: names, is_own: isOwn, is_archived: isArchived }) {
-  if (names.length > 0) return [`Acknowledged by ${names.length}: ${names.map(isolateText).join(", ")}`];
-  return ["No acknowledgement has arrived.", ...(isOwn && !isArchived ? ["No archive is known to have it."] : [])];
+function describeDelivery({ acknowledged_by: names, acknowledged_by_revoked: revokedNames = [], is_archived }) {
+  const joinNames = (/** @type {string[]} */ list) => list.map(isolateText).join(", ");
+  return [
+    names.length > 0 && `Acknowledged by ${names.length}: ${joinNames(names)}`,
+    revokedNames.length > 0 &&
+      `Acknowledged by ${formatCount(revokedNames.length, "revoked device")}: ${joinNames(revokedNames)}. A replacement may not have seen it.`,
+    names.length + revokedNames.length === 0 && "No acknowledgement has arrived.",
+    !is_archived && "No archive is known to have it.",
+  ].filter((line) => line !== false);
 }
 
 function openAlertForm() {
@@ -143,6 +190,7 @@ function openAlertForm() {
         path: "v1/alerts",
         body,
         description: `alert ${isolateText(body.text)}`,
+        savedOutcome: "alert_sent",
       });
     },
   );

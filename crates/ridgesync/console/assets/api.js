@@ -33,6 +33,9 @@
  */
 
 const TOKEN_KEY = "ridgesync-token";
+/** Local storage holds the id of the one tab that has streams, since a browser has six connections to the node for all tabs. */
+const STREAM_OWNER_KEY = "ridgesync-stream-owner";
+const TAB_ID = generateId();
 const REQUEST_TIMEOUT_MS = 10_000;
 export const RETRY_DELAY_MS = 1000;
 /** After these errors, a write may or may not have taken effect. */
@@ -174,22 +177,55 @@ export function encodeJson(value) {
   });
 }
 
+export function isStreamOwner() {
+  return !document.hidden && localStorage.getItem(STREAM_OWNER_KEY) === TAB_ID;
+}
+
+/**
+ * Takes the streams when this tab opens, appears or gets the focus, and when their owner releases them.
+ * @param {() => void} onUpdate Called whenever the result of `isStreamOwner` may have changed.
+ */
+function trackStreamOwner(onUpdate) {
+  const release = () => localStorage.getItem(STREAM_OWNER_KEY) === TAB_ID && localStorage.removeItem(STREAM_OWNER_KEY);
+  const update = () => {
+    if (document.hidden) release();
+    else localStorage.setItem(STREAM_OWNER_KEY, TAB_ID);
+    onUpdate();
+  };
+  document.addEventListener("visibilitychange", update);
+  addEventListener("focus", update);
+  addEventListener("pagehide", release);
+  addEventListener("storage", ({ key }) => {
+    if (key !== STREAM_OWNER_KEY) return;
+    if (localStorage.getItem(STREAM_OWNER_KEY) === null) update();
+    else onUpdate();
+  });
+  update();
+}
+
 /**
  * Calls `onChange` when change events arrive, and after each connection, when some may have been missed. The
  * console then reads again, so it ignores the events' content. `EventSource` cannot send the token in a header.
- * A hidden tab closes its stream, because a browser has only six connections to the node for all tabs.
+ * The owner of the streams notifies the other tabs. `onChange` is also called when the owner changes.
  * @param {() => void} onChange
  */
 export async function followChanges(onChange) {
   let controller = new AbortController();
-  document.addEventListener("visibilitychange", () => document.hidden && controller.abort());
+  const channel = new BroadcastChannel("ridgesync-changes");
+  channel.onmessage = () => document.hidden || onChange();
+  trackStreamOwner(() => {
+    if (!isStreamOwner()) controller.abort();
+    onChange();
+  });
   for (; ; await sleep(RETRY_DELAY_MS)) {
-    if (document.hidden) continue;
+    if (!isStreamOwner()) continue;
     controller = new AbortController();
     try {
       const reader = (await sendRequest("GET", "v1/changes", undefined, controller.signal)).body?.getReader();
-      do onChange();
-      while (reader && !(await reader.read()).done);
+      do {
+        onChange();
+        channel.postMessage(null);
+      } while (reader && !(await reader.read()).done);
     } catch {
       // The periodic refresh reports that the node is unreachable.
     }

@@ -1,5 +1,6 @@
 // Forms that create, join, leave, rename and close boards.
 
+import { listOpenAlerts } from "./alerts.js";
 import { getJson, isOutcomeUnknown, isStaleWrite, requestJson } from "./api.js";
 import {
   createCheckbox,
@@ -11,7 +12,7 @@ import {
 } from "./controls.js";
 import { labelBoards, listBoards } from "./directory.js";
 import { createButton, createParagraph, formatError } from "./dom.js";
-import { isolateText } from "./format.js";
+import { formatCount, isolateText } from "./format.js";
 import { Form, openWriteForm } from "./forms.js";
 import { createAddressField, downloadBoards, runSync } from "./sync.js";
 
@@ -85,7 +86,24 @@ export function openLeaveForm(board) {
   const warning = createParagraph(
     "The board disappears from this device until you join it again and sync. Your edits still reach the other devices.",
   );
-  new Form(`Leave ${getName(board)}`, [warning], "Leave", () => changeReplicaSet({ leave: [board.id] }));
+  const alertWarning = createParagraph("", "message warning");
+  const reportedIds = new Set();
+  /** Returns whether the board has an unacknowledged alert that the form had not reported. */
+  const reportAlerts = async () => {
+    const alerts = (await listOpenAlerts()).filter(({ boards }) => boards.includes(board.id));
+    const hasUnreported = alerts.some(({ id }) => !reportedIds.has(id));
+    for (const { id } of alerts) reportedIds.add(id);
+    alertWarning.textContent = alerts.length
+      ? `This board has ${formatCount(alerts.length, "unacknowledged alert")}. Leaving removes an alert, unless it is also for another board of this device.`
+      : "";
+    return hasUnreported;
+  };
+  // After a failure, the submission reports them.
+  reportAlerts().catch(() => {});
+  new Form(`Leave ${getName(board)}`, [warning, alertWarning], "Leave", async () => {
+    if (await reportAlerts()) throw new Error("An alert has arrived for this board. Read it before you leave.");
+    await changeReplicaSet({ leave: [board.id] });
+  });
 }
 
 /** Lists the boards of a peer, joins the chosen ones and downloads them. @param {(board: string) => void} onJoined */

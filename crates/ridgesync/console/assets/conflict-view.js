@@ -14,10 +14,10 @@ import {
 } from "./dom.js";
 import { formatTime, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
-import { describeOtherOperations, listChangedBoards, openItemHistory } from "./history.js";
+import { describeOtherOperations, listChangedBoards, loadItemNames, openItemHistory } from "./history.js";
 import { getDeviceName, getStatus } from "./status.js";
 
-/** @import {BoardNamer, Change} from "./history.js" */
+/** @import {Change, Namers} from "./history.js" */
 /** @typedef {{type: "superseded_move", superseded_to: string, winner: string | null, moved_at_s: number}} SupersededMove */
 /** @typedef {{type: "negative_count", counter: string, value: number | bigint}} NegativeCount */
 /** @typedef {{type: "duplicate_id", original: string}} DuplicateId */
@@ -51,8 +51,11 @@ export class ConflictView {
     if (query.limit === 0) return;
     const pageCount = Math.max(1, Math.ceil(totalCount / PAGE_SIZE));
     if (this.#pageIndex >= pageCount) return this.#showPage(pageCount - 1);
-    const getBoardName = await loadBoardNames(conflicts.flatMap(listNamedBoards));
-    const rows = conflicts.map((conflict) => this.#createRow(conflict, getBoardName));
+    const [getBoardName, getItemName] = await Promise.all([
+      loadBoardNames(conflicts.flatMap(listNamedBoards)),
+      loadItemNames(conflicts.flatMap(({ cause }) => cause?.other_ops ?? [])),
+    ]);
+    const rows = conflicts.map((conflict) => this.#createRow(conflict, { getBoardName, getItemName }));
     if (totalCount === 0) rows.push(createParagraph("No conflicts on this device's boards.", "empty"));
     updateChildren(view, [...rows, ...createPager(this.#pageIndex, pageCount, (index) => this.#showPage(index))]);
   }
@@ -63,10 +66,10 @@ export class ConflictView {
     this.#requestRefresh();
   }
 
-  /** @param {Conflict} conflict @param {BoardNamer} getBoardName */
-  #createRow(conflict, getBoardName) {
+  /** @param {Conflict} conflict @param {Namers} namers */
+  #createRow(conflict, namers) {
     const title = conflict.title ?? conflict.item;
-    const details = describeConflict(conflict, getBoardName);
+    const details = describeConflict(conflict, namers);
     const board = conflict.type === "superseded_move" ? conflict.winner : conflict.board;
     const toolbar = createToolbar(
       createButton("History", () => openItemHistory(conflict.board, { id: conflict.item, fields: { title } })),
@@ -108,8 +111,9 @@ function listNamedBoards(conflict) {
   return [conflict.board, ...destinations, ...(conflict.cause ? listChangedBoards(conflict.cause) : [])];
 }
 
-/** @param {Conflict} conflict @param {BoardNamer} getBoardName */
-function describeConflict(conflict, getBoardName) {
+/** @param {Conflict} conflict @param {Namers} namers */
+function describeConflict(conflict, namers) {
+  const { getBoardName } = namers;
   const board = getBoardName(conflict.board);
   switch (conflict.type) {
     case "negative_count":
@@ -129,7 +133,7 @@ function describeConflict(conflict, getBoardName) {
     case "superseded_move": {
       const { cause, superseded_to: destination, winner } = conflict;
       const author = cause ? `by ${getDeviceName(cause)}` : "by a device that this one's history does not name";
-      const effects = cause ? describeOtherOperations(cause, getBoardName) : "Supplies may have been drawn with it.";
+      const effects = cause ? describeOtherOperations(cause, namers) : "Supplies may have been drawn with it.";
       return [
         `A move to ${getBoardName(destination)} lost to ${winner ? `a move to ${getBoardName(winner)}` : "a deletion"}.`,
         `Moved ${author}, ${formatTime(conflict.moved_at_s)}.`,

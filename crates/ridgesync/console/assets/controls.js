@@ -166,6 +166,15 @@ function inferValue(name, text) {
   return isNumber ? parseNumber(name, text) : text || null;
 }
 
+/** Returns the number that `value` spells, such as `9.50`, or `null` if it is no such text. `007` is none. @param {Value | null} value */
+export function findSpelledNumber(value) {
+  try {
+    return typeof value === "string" ? parseNumber("", value.trim()) : null;
+  } catch {
+    return null;
+  }
+}
+
 /** @param {string} name @param {string} text */
 function parseNumber(name, text) {
   if (/^[+-]?0\d/.test(text))

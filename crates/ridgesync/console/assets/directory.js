@@ -45,14 +45,33 @@ export async function loadBoards(ids) {
 /** Returns a function that names each of `ids` for use in a sentence. @param {(string | null | undefined)[]} ids */
 export async function loadBoardNames(ids) {
   const others = await loadBoards(ids.filter((id) => id && !replicaSet.has(id))).catch(() => indexBoards([]));
-  return (/** @type {string} */ id) => isolateText((replicaSet.get(id) ?? others.get(id))?.name ?? `board ${id}`);
+  return createBoardNamer(others);
+}
+
+/**
+ * Returns a function that names one of `boards` or of the replica set. A name that several of them share is followed by the id.
+ * @param {Map<string, Board>} boards
+ */
+export function createBoardNamer(boards) {
+  const known = new Map([...replicaSet, ...boards]);
+  const nameCounts = countNames(known.values());
+  return (/** @type {string} */ id) => {
+    const name = known.get(id)?.name ?? null;
+    return name === null ? `board ${id}` : isolateText(name) + (nameCounts.get(name) === 1 ? "" : ` (${id})`);
+  };
+}
+
+/** @param {Iterable<{name: string | null}>} entries */
+export function countNames(entries) {
+  /** @type {Map<string | null, number>} */
+  const nameCounts = new Map();
+  for (const { name } of entries) nameCounts.set(name, (nameCounts.get(name) ?? 0) + 1);
+  return nameCounts;
 }
 
 /** Labels `boards`. A name that several of them share is followed by the id. @param {Board[]} boards */
 export function labelBoards(boards) {
-  /** @type {Map<string | null, number>} */
-  const nameCounts = new Map();
-  for (const { name } of boards) nameCounts.set(name, (nameCounts.get(name) ?? 0) + 1);
+  const nameCounts = countNames(boards);
   return boards.map(({ id, name, state, closed }) => {
     const notes = [name !== null && nameCounts.get(name) !== 1 && id, state === "joining" && state, closed && "closed"];
     const suffix = notes.filter(Boolean).join(", ");

@@ -11,6 +11,8 @@ import { formatValue, isolateText } from "./format.js";
 const TYPE_SAMPLES = { Automatic: null, Text: "", Number: 0, "True or false": false };
 /** The node lists at most this many `values` of a field. */
 const MAX_SUMMARY_LENGTH = 100;
+/** The form's message quotes two values only if they have at most this many characters together. */
+const MAX_QUOTED_LENGTH = 200;
 
 /** @param {Value | null} value */
 function getTypeName(value) {
@@ -92,6 +94,8 @@ class FieldEditor {
     input.value = typedText;
     this.#note.textContent =
       value === null ? "Removed while you were editing." : `Changed while you were editing, to: ${isolateText(value)}`;
+    if (this.#seenText.length + typedText.length > MAX_QUOTED_LENGTH)
+      return `${isolateText(this.#name)} ${value === null ? "has been removed" : "has a new value, which is below your text"}.`;
     const stored = value === null ? "has been removed" : `is now "${isolateText(value)}"`;
     return `${isolateText(this.#name)} ${stored}, and you typed "${isolateText(typedText)}".`;
   }

@@ -2,6 +2,7 @@
 
 import { getJson } from "./api.js";
 import { createSelect } from "./controls.js";
+import { countNames } from "./directory.js";
 import {
   createButton,
   createElement,
@@ -51,7 +52,10 @@ export class FleetView {
     devices.sort((left, right) => left.last_contact_s - right.last_contact_s);
     const pageCount = Math.max(1, Math.ceil(devices.length / PAGE_SIZE));
     this.#pageIndex = Math.min(this.#pageIndex, pageCount - 1);
-    const rows = devices.slice(this.#pageIndex * PAGE_SIZE, (this.#pageIndex + 1) * PAGE_SIZE).map(createDeviceRow);
+    const nameCounts = countNames(devices);
+    const rows = devices
+      .slice(this.#pageIndex * PAGE_SIZE, (this.#pageIndex + 1) * PAGE_SIZE)
+      .map((device) => createDeviceRow(device, nameCounts.get(device.name) !== 1));
     updateChildren(getElement("device-list"), [
       createParagraph(`${formatCount(devices.length, "device")}, the longest silent first.`, "empty"),
       ...rows,
@@ -66,23 +70,21 @@ export class FleetView {
   }
 }
 
-/** @param {Device} device */
-function createDeviceRow(device) {
+/** @param {Device} device @param {boolean} isNameShared */
+function createDeviceRow(device, isNameShared) {
+  const label = isolateText(device.name) + (isNameShared ? ` (#${device.device})` : "");
   const path = device.path.length ? `, through ${device.path.map(isolateText).join(", ")}` : ", directly";
   const boards = device.board_count === null ? "Boards" : formatCount(device.board_count, "board");
   const details = [
     `Last contact: ${formatAge(device.last_contact_s)}${path}. Release: ${device.release ?? "unknown"}.`,
     `${boards}, current as of: ${formatAge(device.current_as_of_s, "unknown")}.`,
   ];
-  const button = createButton("Edits", () => openDeviceChanges(device));
-  return setKey(
-    String(device.device),
-    createRow(isolateText(device.name) + (device.is_revoked ? " (revoked)" : ""), details, button),
-  );
+  const button = createButton("Edits", () => openDeviceChanges(device, label));
+  return setKey(String(device.device), createRow(label + (device.is_revoked ? " (revoked)" : ""), details, button));
 }
 
-/** @param {Device} device */
-function openDeviceChanges({ device, name }) {
+/** @param {Device} device @param {string} label */
+function openDeviceChanges({ device }, label) {
   const choices = Object.entries(PERIODS_S).map(([label, durationS]) => ({ label, value: String(durationS) }));
   const period = createSelect("Period", choices);
   const list = createElement("div");
@@ -94,5 +96,5 @@ function openDeviceChanges({ device, name }) {
   };
   period.select.onchange = showChanges;
   showChanges();
-  new Form(`Edits by ${isolateText(name)}`, [period.element, list]);
+  new Form(`Edits by ${label}`, [period.element, list]);
 }

@@ -3,10 +3,10 @@
 import { hasErrorCode } from "./api.js";
 import { createButton, createElement, createParagraph, createToolbar, formatError } from "./dom.js";
 import { showNotice } from "./notices.js";
-import { describeOutcome, listUnresolvedWrites, sendWrite } from "./writes.js";
+import { computeFingerprint, describeOutcome, listUnresolvedWrites, sendWrite } from "./writes.js";
 
 /** @import {Operation, Value} from "./api.js" */
-/** @import {RetryBuilder, Write} from "./writes.js" */
+/** @import {Outcome, RetryBuilder, Write, WriteSummary} from "./writes.js" */
 /** @typedef {{board: string, item: string, fields: Record<string, Value | null>}} Precondition */
 
 /** @type {Record<string, string>} Replaces the API's messages, which name boards and items by id. */
@@ -21,6 +21,16 @@ const ERROR_TEXTS = {
 /** A form ignores taps for this long after it opens or shows an outcome, since its user has not yet seen either. */
 const DOUBLE_TAP_INTERVAL_MS = 500;
 
+/** @type {ReturnType<typeof setTimeout> | undefined} */
+let pageDebounceTimer;
+
+/** Makes the page ignore the second tap of a double tap that closed a form, which would hit what the form covered. */
+function debouncePage() {
+  clearTimeout(pageDebounceTimer);
+  document.body.classList.add("form-closed");
+  pageDebounceTimer = setTimeout(() => document.body.classList.remove("form-closed"), DOUBLE_TAP_INTERVAL_MS);
+}
+
 /** A modal form. Its controls are disabled while it waits for the node, so what it shows is what it sent. */
 export class Form {
   #fieldset;
@@ -31,6 +41,8 @@ export class Form {
   #isWriteForm = false;
   /** @type {ReturnType<typeof setTimeout> | undefined} Set while the form ignores input that follows an outcome. */
   #debounceTimer;
+  /** @type {(WriteSummary & Outcome)[]} The writes whose outcomes the message has shown since the last submission. */
+  #reportedWrites = [];
 
   /**
    * Opens the form. It closes when `submit` resolves. If `submit` throws, it keeps its input and shows the error.
@@ -72,6 +84,7 @@ export class Form {
   }
 
   close() {
+    if (this.#dialog.open) debouncePage();
     this.#dialog.close();
   }
 
@@ -87,7 +100,7 @@ export class Form {
 
   /** @param {string} text @param {"warning" | "failure"} severity */
   showMessage(text, severity) {
-    Object.assign(this.#message, { className: `message ${severity}`, textContent: text });
+    Object.assign(this.#message, { className: `message ${severity}`, textContent: text, scrollTop: 0 });
   }
 
   /** Runs `action` like a submission. If the user has closed the form, an error becomes a notice. @param {(form: Form) => unknown} action */
@@ -97,6 +110,7 @@ export class Form {
     if (this.#isWriteForm && listUnresolvedWrites().length > 0) return this.waitForEarlierWrites();
     this.#setDisabled(true);
     this.#message.textContent = "";
+    this.#reportedWrites = [];
     try {
       await action(this);
       const wasOpen = this.#dialog.open;
@@ -115,9 +129,13 @@ export class Form {
   /** Returns the id in the response. @param {Write} write @param {RetryBuilder} [buildRetry] */
   async sendWrite(write, buildRetry) {
     const warning = "The node does not respond, so this may have been saved. Finding out…";
-    const id = await sendWrite(write, () => this.showMessage(warning, "warning"), buildRetry);
-    showNotice("write", describeOutcome(write.description, { outcome: "committed" }), "success");
-    return id;
+    try {
+      return await sendWrite(write, () => this.showMessage(warning, "warning"), buildRetry);
+    } catch (error) {
+      const fingerprint = computeFingerprint(write);
+      this.#reportedWrites = [{ description: write.description, fingerprint, outcome: "cancelled" }];
+      throw error;
+    }
   }
 
   /** @param {Parameters<typeof buildTransaction>} parameters */
@@ -131,9 +149,12 @@ export class Form {
     const controller = new AbortController();
     this.#dialog.addEventListener("close", () => controller.abort());
     addEventListener("writeunresolved", () => this.waitForEarlierWrites(), { signal: controller.signal });
-    const showRepetition = (/** @type {string} */ text) => {
-      if (this.#message.textContent?.startsWith("Earlier change."))
-        this.showMessage(`Earlier change. ${text}`, "warning");
+    const showRepetition = (/** @type {WriteSummary} */ { fingerprint }) => {
+      const repeated = this.#reportedWrites.filter((write) => write.fingerprint === fingerprint);
+      for (const write of repeated) write.outcome = "committed";
+      if (repeated.length === 0 || this.#fieldset.disabled) return;
+      this.#showReportedWrites();
+      this.#debounceInput();
     };
     addEventListener("writerepeated", (event) => showRepetition(/** @type {CustomEvent} */ (event).detail), {
       signal: controller.signal,
@@ -148,11 +169,18 @@ export class Form {
     const descriptions = writes.map(({ description }) => description).join("; ");
     this.showMessage(`An earlier change may have been saved: ${descriptions}. Finding out…`, "warning");
     this.#setDisabled(true);
-    const results = writes.map(async ({ description, outcome }) =>
-      describeOutcome(description, await outcome.catch(() => ({ outcome: "cancelled" }))),
-    );
-    this.showMessage(`Earlier change. ${(await Promise.all(results)).join(" ")}`, "warning");
+    const results = writes.map(async (write) => ({
+      ...write,
+      ...(await write.outcome.catch(() => /** @type {Outcome} */ ({ outcome: "cancelled" }))),
+    }));
+    this.#reportedWrites = await Promise.all(results);
+    this.#showReportedWrites();
     this.#setDisabled(false);
+  }
+
+  #showReportedWrites() {
+    const texts = this.#reportedWrites.map((write) => describeOutcome(write.description, write));
+    this.showMessage(`Earlier change. ${texts.join(" ")}`, "warning");
   }
 
   /** @param {boolean} isDisabled */

@@ -85,7 +85,7 @@ export function openEditForm(board, item) {
       sentences.filter(Boolean).join(" ") ||
       "The item changed while you were editing. Check its values, then save again.";
     // The editors' own notes can be scrolled out of view, and the message cannot.
-    return [...collisions, advice].join(" ");
+    return [advice, ...collisions].join(" ");
   };
   const controls = [
     editors.element,

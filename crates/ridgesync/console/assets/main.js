@@ -1,7 +1,7 @@
 // The entry point: sign-in, navigation and the refresh loop.
 
 import { AlertView } from "./alerts.js";
-import { followChanges, getToken, hasErrorCode, setToken } from "./api.js";
+import { followChanges, getToken, hasErrorCode, isStreamOwner, setToken } from "./api.js";
 import { BoardView } from "./board-view.js";
 import { ConflictView } from "./conflict-view.js";
 import { formatError, getElement, getInput } from "./dom.js";
@@ -39,7 +39,7 @@ function showBoard(board, search) {
 /** @param {boolean} isAwaited Whether the user has just asked for what the visible view shows. */
 function requestRefresh(isAwaited = false) {
   const isShown = (/** @type {string} */ view) => !getElement(`${view}-view`).hidden;
-  queryView.setShown(isShown("query") && !document.hidden);
+  queryView.setFollowing(isShown("query") && isStreamOwner());
   // These two views do not need an archive's 20,000 boards.
   if (isShown("fleet")) requestFleetRefresh(isAwaited);
   else if (isShown("query")) requestQueryRefresh(isAwaited);
@@ -54,6 +54,8 @@ async function refreshStatus() {
     renderUnknownStatus();
     throw error;
   });
+  // Another tab may have signed in since the node refused the token.
+  showApplication();
   renderHeader(status);
   renderSyncAge(status.current_as_of_s);
   boardView.renderBoardState();
@@ -107,6 +109,11 @@ function showView(name) {
   requestRefresh(true);
 }
 
+function showApplication() {
+  getElement("application").hidden = false;
+  getElement("sign-in").hidden = true;
+}
+
 /** @param {string} message */
 function showSignIn(message) {
   getElement("application").hidden = true;
@@ -129,8 +136,14 @@ function importFragmentToken() {
   return true;
 }
 
+function handleChange() {
+  dispatchEvent(new Event("boardschanged"));
+  requestConflictRefresh();
+  requestRefresh();
+}
+
 function startApplication() {
-  getElement("application").hidden = false;
+  showApplication();
   for (const button of document.querySelectorAll("button")) {
     if (button.dataset.view) button.onclick = () => showView(button.dataset.view);
   }
@@ -139,14 +152,10 @@ function startApplication() {
   showView("boards");
   resumeUnresolvedWrites();
   addEventListener("formsubmitted", () => requestRefresh(true));
-  document.addEventListener("visibilitychange", () => requestRefresh());
-  setInterval(requestRefresh, POLL_INTERVAL_MS);
+  // The owner of the streams may have crashed or been suspended.
+  setInterval(() => (isStreamOwner() ? requestRefresh() : handleChange()), POLL_INTERVAL_MS);
   setInterval(requestAlertRefresh, ALERT_POLL_INTERVAL_MS);
-  followChanges(() => {
-    dispatchEvent(new Event("boardschanged"));
-    requestConflictRefresh();
-    requestRefresh();
-  });
+  followChanges(handleChange);
 }
 
 getElement("sign-in").onsubmit = () => restartWithToken(getInput("token").value.trim());

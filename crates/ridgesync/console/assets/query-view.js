@@ -1,13 +1,14 @@
 // The items of all boards that match a search and conditions, kept current by a live query.
 
-import { encodeJson, followQuery } from "./api.js";
-import { createField, createPair, createSelect, createValueEditor } from "./controls.js";
-import { loadBoards } from "./directory.js";
+import { encodeJson, followQuery, requestJson } from "./api.js";
+import { createField, createPair, createSelect, createValueEditor, findSpelledNumber } from "./controls.js";
+import { createBoardNamer, loadBoards } from "./directory.js";
 import {
   createButton,
   createElement,
   createParagraph,
   createToolbar,
+  formatError,
   getElement,
   getInput,
   setKey,
@@ -56,7 +57,7 @@ export class QueryView {
   /** @type {number | null} `null` until the first result. */
   #totalCount = null;
   #errorText = "";
-  /** @type {AbortController | undefined} Set while the view is shown. */
+  /** @type {AbortController | undefined} Set while the view follows a live query. */
   #controller;
   #requestRefresh;
   #showBoard;
@@ -70,33 +71,44 @@ export class QueryView {
       openConditionForm(this.#listNames(), (condition) => this.#setConditions([...this.#conditions, condition]));
   }
 
-  /** Follows the query only while it is shown, because a browser has six connections to the node. @param {boolean} isShown */
-  setShown(isShown) {
-    if (isShown === Boolean(this.#controller)) return;
+  /** Starts or stops the live query. Without it, each refresh sends the query once. @param {boolean} isFollowing */
+  setFollowing(isFollowing) {
+    if (isFollowing === Boolean(this.#controller)) return;
     this.#controller?.abort();
-    this.#controller = isShown ? new AbortController() : undefined;
+    this.#controller = isFollowing ? new AbortController() : undefined;
     if (!this.#controller) return;
-    const search = getInput("query-search").value;
-    const query = {
-      where: this.#conditions,
-      search,
-      limit: MAX_ROW_COUNT,
-      include_tags: true,
-      skip_generated_ids: true,
-    };
     followQuery(
-      query,
+      this.#buildQuery(),
       this.#controller.signal,
-      (event) => this.#applyEvent(event),
+      (event) => {
+        this.#applyEvent(event);
+        this.#requestRefresh();
+      },
       (error) => {
-        this.#errorText = `${error.message} This list may be out of date.`;
+        this.#applyError(error);
         this.#requestRefresh();
       },
     );
   }
 
+  #buildQuery() {
+    return {
+      where: this.#conditions.flatMap(expandCondition),
+      search: getInput("query-search").value,
+      limit: MAX_ROW_COUNT,
+      include_tags: true,
+      skip_generated_ids: true,
+    };
+  }
+
   /** Renders one result, so that a task which moves meanwhile is listed once. */
   async refresh() {
+    // A live query that starts during the request takes precedence, since its differences refer to its own result.
+    if (!this.#controller)
+      await requestJson("POST", "v1/query", this.#buildQuery()).then(
+        (result) => this.#controller || this.#applyEvent(result),
+        (error) => this.#controller || this.#applyError(error),
+      );
     getElement("query-error").textContent = this.#errorText;
     if (this.#totalCount === null) return;
     const [rows, pending, joiningBoards] = [[...this.#rows.values()], this.#pending, this.#joiningBoards];
@@ -107,7 +119,7 @@ export class QueryView {
     for (const row of [...pending, ...rows]) rowsByBoard.set(row.board, [...(rowsByBoard.get(row.board) ?? []), row]);
     const sources = pending.flatMap((task) => task.waiting_for);
     const boards = await loadBoards([...rowsByBoard.keys(), ...sources, ...namedJoiningBoards]);
-    const getBoardName = (/** @type {string} */ id) => isolateText(boards.get(id)?.name ?? `board ${id}`);
+    const getBoardName = createBoardNamer(boards);
 
     const children = [createParagraph(summary, "empty")];
     if (joiningBoards.length > 0) {
@@ -140,7 +152,11 @@ export class QueryView {
     this.#pending = event.pending ?? this.#pending;
     this.#joiningBoards = event.joining_boards ?? this.#joiningBoards;
     [this.#totalCount, this.#errorText] = [event.total_count, ""];
-    this.#requestRefresh();
+  }
+
+  /** @param {unknown} error */
+  #applyError(error) {
+    this.#errorText = `${formatError(error)} This list may be out of date.`;
   }
 
   /** @param {Condition[]} conditions */
@@ -149,7 +165,8 @@ export class QueryView {
     const createRemoveButton = (/** @type {Condition} */ condition) => {
       const { field, op, value } = condition;
       const valueText = value === null ? "empty" : isolateText(encodeJson(value));
-      const label = `${isolateText(field)} ${OPERATOR_LABELS[op]} ${valueText}`;
+      const order = isOrdering(op) && typeof value === "string" ? " (in the order A to Z)" : "";
+      const label = `${isolateText(field)} ${OPERATOR_LABELS[op]} ${valueText}${order}`;
       const remove = () => this.#setConditions(conditions.filter((other) => other !== condition));
       return createButton(`${label} \u00d7`, remove, { ariaLabel: `Remove condition: ${label}` });
     };
@@ -158,9 +175,10 @@ export class QueryView {
   }
 
   #restart() {
-    const isShown = Boolean(this.#controller);
-    this.setShown(false);
-    this.setShown(isShown);
+    const isFollowing = Boolean(this.#controller);
+    this.setFollowing(false);
+    this.setFollowing(isFollowing);
+    if (!isFollowing) this.#requestRefresh();
   }
 
   /** The names of the fields and counters of the listed items. */
@@ -168,6 +186,19 @@ export class QueryView {
     const names = [...this.#rows.values()].flatMap((row) => Object.keys({ ...row.fields, ...row.counters }));
     return [...new Set(names)].sort(collator.compare);
   }
+}
+
+/** @param {Condition["op"]} op */
+function isOrdering(op) {
+  return op !== "eq" && op !== "ne";
+}
+
+/** Makes a text such as `9.50` equal both that text and its number. @param {Condition} condition @returns {object[]} */
+function expandCondition(condition) {
+  const number = findSpelledNumber(condition.value);
+  if (number === null) return [condition];
+  if (condition.op === "eq") return [{ ...condition, op: "in", value: [condition.value, number] }];
+  return [condition, { ...condition, value: number }];
 }
 
 /** @param {number} rowCount @param {number} totalCount */
@@ -192,8 +223,9 @@ function openConditionForm(names, onAdd) {
   const value = createValueEditor("Value", null);
   new Form("Add a condition", [field.element, suggestions, createPair(operator.element, value.element)], "Add", () => {
     const op = /** @type {Condition["op"]} */ (operator.select.value);
-    if (value.getValue() === null && op !== "eq" && op !== "ne")
+    if (value.getValue() === null && isOrdering(op))
       throw new Error(`Value is empty: "${OPERATOR_LABELS[op]}" needs a number or a text.`);
-    onAdd({ field: field.input.value.trim(), op, value: value.getValue() });
+    const number = isOrdering(op) ? findSpelledNumber(value.getValue()) : null;
+    onAdd({ field: field.input.value.trim(), op, value: number ?? value.getValue() });
   });
 }

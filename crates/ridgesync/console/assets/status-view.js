@@ -4,7 +4,7 @@ import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createRow, getElement, updateChildren } from "./dom.js";
 import { formatAge, formatBytes, formatCount, formatTraffic, isolateText } from "./format.js";
 import { openLinkUsage, sumBytes } from "./links.js";
-import { getDeviceName } from "./status.js";
+import { describeUnarchivedAlerts, describeUnforwardedEdits, getDeviceName } from "./status.js";
 
 /** @import {Session, Status} from "./status.js" */
 
@@ -33,6 +33,8 @@ export async function renderStatus(status) {
       createFigure("Not yet on an archive", status.unarchived_count),
       createFigure("New boards only on this device", status.unshared_board_count),
       createFigure("Attachments not yet on an archive", status.attachments.unarchived_count),
+      createFigure("Alerts waiting for an archive", status.unarchived_alert_count),
+      createFigure("Acknowledgements waiting for an archive", status.unarchived_acknowledgement_count),
       createFigure("Others' edits here that no archive has", status.undelivered_count),
     ]),
     createSection("Freshness", [
@@ -95,12 +97,8 @@ function describeDelivery(status) {
   if (status.disk.is_full) return { className: "failure", textContent: "Disk full" };
   if (status.missing_count)
     return { className: "failure", textContent: `${formatCount(status.missing_count, "edit")} missing here` };
-  const localCounts = [
-    status.unshared_board_count > 0 && formatCount(status.unshared_board_count, "board"),
-    status.unforwarded_count > 0 && formatCount(status.unforwarded_count, "edit"),
-  ].filter(Boolean);
-  if (localCounts.length)
-    return { className: "warning", textContent: `${localCounts.join(" and ")} only on this device` };
+  const unsent = [describeUnarchivedAlerts(status), describeUnforwardedEdits(status)].filter(Boolean);
+  if (unsent.length) return { className: "warning", textContent: unsent.join("; ") };
   if (status.attachments.unarchived_count)
     return {
       className: "warning",

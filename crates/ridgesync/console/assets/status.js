@@ -1,7 +1,7 @@
 // The node's status, as last loaded.
 
 import { getJson } from "./api.js";
-import { isolateText, setNodeTime } from "./format.js";
+import { formatCount, isolateText, setNodeTime } from "./format.js";
 
 /**
  * @typedef {object} Session
@@ -37,6 +37,8 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {Record<string, number>} held_back_counts
  * @property {number} unforwarded_count
  * @property {number} unarchived_count
+ * @property {number} unarchived_alert_count
+ * @property {number} unarchived_acknowledgement_count
  * @property {{unarchived_count: number}} attachments
  * @property {number} unshared_board_count
  * @property {number} undelivered_count
@@ -66,7 +68,29 @@ export function getStatus() {
   return latestStatus;
 }
 
-/** @param {{device: number, device_name?: string | null}} author */
-export function getDeviceName({ device, device_name: name }) {
-  return isolateText(name ?? latestStatus?.device_names[device] ?? `device ${device}`);
+/** A name that another known device has too is followed by the index. @param {{device: number, device_name?: string | null}} author */
+export function getDeviceName({ device, device_name: givenName }) {
+  const names = latestStatus?.device_names ?? {};
+  const name = givenName ?? names[device] ?? `device ${device}`;
+  const isShared = Object.entries(names).some(([index, other]) => other === name && Number(index) !== device);
+  return isolateText(name) + (isShared ? ` (#${device})` : "");
+}
+
+/** Returns "" if an archive has all. @param {Pick<Status, "unarchived_alert_count" | "unarchived_acknowledgement_count">} counts */
+export function describeUnarchivedAlerts(counts) {
+  const texts = [
+    counts.unarchived_alert_count > 0 && formatCount(counts.unarchived_alert_count, "alert"),
+    counts.unarchived_acknowledgement_count > 0 &&
+      formatCount(counts.unarchived_acknowledgement_count, "acknowledgement"),
+  ].filter(Boolean);
+  return texts.length ? `${texts.join(" and ")} not yet on an archive` : "";
+}
+
+/** Returns "" if a peer has all. @param {Status} status */
+export function describeUnforwardedEdits(status) {
+  const texts = [
+    status.unshared_board_count > 0 && formatCount(status.unshared_board_count, "board"),
+    status.unforwarded_count > 0 && formatCount(status.unforwarded_count, "edit"),
+  ].filter(Boolean);
+  return texts.length ? `${texts.join(" and ")} only on this device` : "";
 }

@@ -7,7 +7,7 @@ import { createButton, createElement, createToolbar, formatError } from "./dom.j
 import { formatAge, formatCount, formatTraffic, isolateText } from "./format.js";
 import { Form } from "./forms.js";
 import { showNotice } from "./notices.js";
-import { loadStatus } from "./status.js";
+import { describeUnarchivedAlerts, describeUnforwardedEdits, loadStatus } from "./status.js";
 
 /** @import {Session} from "./status.js" */
 /** @typedef {{address: string, relay: boolean, names?: boolean}} SyncRequest */
@@ -20,6 +20,8 @@ import { loadStatus } from "./status.js";
  * @property {number} held_back_count
  * @property {number} joining_board_count
  * @property {boolean} needs_snapshots
+ * @property {number} unarchived_alert_count
+ * @property {number} unarchived_acknowledgement_count
  * @property {number | null} current_as_of_s
  * @property {string | null} error
  */
@@ -138,15 +140,19 @@ function showProgress(address, controller) {
   return () => clearInterval(timer);
 }
 
-/** @param {SyncReport} report @returns {SyncResult} */
-function describeReport(report) {
+/** @param {SyncReport} report @returns {Promise<SyncResult>} */
+async function describeReport(report) {
   const peer = isolateText(report.peer_name);
   if (report.error?.includes(REVOCATION_ERROR)) return REVOCATION_RESULT;
   if (!report.complete) {
     const text = `The sync with ${peer} ended early. What arrived is saved: sync again to continue. (${report.error})`;
     return { isComplete: false, text, severity: "failure" };
   }
+  // The report does not count the edits that the peer did not take. Without a status, the header shows a failure.
+  const status = await loadStatus().catch(() => null);
   const waiting = [
+    describeUnarchivedAlerts(report),
+    status && describeUnforwardedEdits(status),
     report.held_back_count > 0 && `${formatCount(report.held_back_count, "edit")} held back until earlier ones arrive`,
     report.joining_board_count > 0 && `${formatCount(report.joining_board_count, "board")} not yet received`,
     report.needs_snapshots && "new copies of the boards",

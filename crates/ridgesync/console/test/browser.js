@@ -141,3 +141,40 @@ export async function createIncident(device) {
   );
   return { tasks, crew, cache };
 }
+
+/** Creates a board in the console, which opens it, and returns its id. @param {Page} page @param {string} name */
+export async function createBoard(page, name) {
+  await tapButton(page, "New board");
+  const response = page.waitForResponse((other) => other.url().endsWith("/v1/boards"));
+  await submitForm(page, { Name: name });
+  const { id } = await (await response).json();
+  await page.locator(`#board-list [data-key="${id}"][aria-current="true"]`).waitFor();
+  await page.locator("#board-content").waitFor();
+  return /** @type {string} */ (id);
+}
+
+/**
+ * Creates an item on the open board. It adds each of `values` but `Title` and `Count` as a field.
+ * @param {Page} page @param {"task" | "supply"} kind @param {Record<string, string>} values By label.
+ */
+export async function createItem(page, kind, values) {
+  await tapButton(page, `New ${kind}`);
+  for (const name of Object.keys(values).filter((label) => label !== "Title" && label !== "Count"))
+    await tapButton(await fillForm(page, { "New field": name }), "Add field");
+  await submitForm(page, values);
+  await findRow(page, values.Title).first().waitFor();
+}
+
+/** Opens another tab of the same browser profile. @param {Page} page */
+export async function openTab(page) {
+  const tab = await page.context().newPage();
+  await tab.goto(page.url());
+  return tab;
+}
+
+/** @param {Page} page @param {string} field @param {string} comparison @param {string} value */
+export async function attemptCondition(page, field, comparison, value) {
+  await tapButton(page, "Add a condition");
+  await page.getByLabel("Comparison").selectOption({ label: comparison });
+  return attemptForm(page, { "Field or counter": field, Value: value });
+}

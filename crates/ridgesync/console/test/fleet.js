@@ -104,14 +104,15 @@ export async function startDevices(context, ...names) {
   const directory = mkdtempSync(join(tmpdir(), "ridgesync-console-"));
   const fleetOption = ["--fleet-dir", join(directory, "fleet")];
   execFileSync(BINARY, ["init", ...fleetOption], { stdio: "pipe" });
-  const devices = names.map((name) => {
+  const devices = names.map((name, index) => {
+    const dataDirectory = join(directory, `${name}-${index}`);
     execFileSync(
       BINARY,
       [
         "enroll",
         ...fleetOption,
         "--data-dir",
-        join(directory, name),
+        dataDirectory,
         "--name",
         name,
         ...(name.startsWith(ARCHIVE_NAME) ? ["--archive"] : []),
@@ -120,7 +121,7 @@ export async function startDevices(context, ...names) {
         stdio: "pipe",
       },
     );
-    return new Device(join(directory, name));
+    return new Device(dataDirectory);
   });
   context.after(async () => {
     await Promise.all(devices.map((device) => device.kill()));

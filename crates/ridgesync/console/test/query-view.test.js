@@ -2,7 +2,19 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { attemptForm, checkLayout, createIncident, findRow, openConsole, submitForm, tapButton } from "./browser.js";
+import {
+  attemptCondition,
+  checkLayout,
+  createBoard,
+  createIncident,
+  createItem,
+  fillForm,
+  findRow,
+  openConsole,
+  openTab,
+  submitForm,
+  tapButton,
+} from "./browser.js";
 import { startDevices } from "./fleet.js";
 
 /** @import {Page} from "playwright-core" */
@@ -15,13 +27,6 @@ function waitForTitles(page, expected) {
     ([selector, text]) => [...document.querySelectorAll(selector)].map((title) => title.textContent).join("|") === text,
     [TITLES, expected.join("|")],
   );
-}
-
-/** @param {Page} page @param {string} field @param {string} comparison @param {string} value */
-async function attemptCondition(page, field, comparison, value) {
-  await tapButton(page, "Add a condition");
-  await page.getByLabel("Comparison").selectOption({ label: comparison });
-  return attemptForm(page, { "Field or counter": field, Value: value });
 }
 
 test("a crew follows its open tasks across boards, and each is listed once while it moves", async (context) => {
@@ -121,4 +126,73 @@ test("a task that may match is listed as pending until its value arrives", async
   await page.getByText("1 matching item.").waitFor();
   assert.equal(await page.locator("#query-list").getByText("Pending").count(), 0);
   assertClean();
+});
+
+test("a condition reads each spelling of a number, and names the order of a text", async (context) => {
+  const [device] = await startDevices(context, "engine-12");
+  const { page, assertClean } = await openConsole(context, device);
+  await createBoard(page, "Camp");
+  await createItem(page, "supply", { Title: "Hose", Count: "5" });
+  await createItem(page, "task", { Title: "Scout", severity: "low", sector: "1.10" });
+  await tapButton(page, "All items");
+  for (const [field, comparison, value, expectedLabel, expectedTitle] of [
+    ["count", "is less than", "10.0", "count is less than 10", "Hose"],
+    ["count", "is less than", "9.50 ", "count is less than 9.5", "Hose"],
+    ["count", "is", "5.0", 'count is "5.0"', "Hose"],
+    ["count", "is not", "5.0", 'count is not "5.0"', "Scout"],
+    ["sector", "is", "1.10", 'sector is "1.10"', "Scout"],
+    ["severity", "is at least", "high", 'severity is at least "high" (in the order A to Z)', "Scout"],
+  ]) {
+    await page.getByText("2 matching items.").waitFor();
+    await (await attemptCondition(page, field, comparison, value)).waitFor({ state: "detached" });
+    await waitForTitles(page, ["Camp", expectedTitle]);
+    await tapButton(page, `Remove condition: ${expectedLabel}`);
+  }
+  assertClean();
+});
+
+test("seven visible windows stay current, also after the one with the streams has closed", async (context) => {
+  const [device] = await startDevices(context, "engine-12");
+  const { page, assertClean } = await openConsole(context, device);
+  await createBoard(page, "Camp");
+  await createItem(page, "task", { Title: "Scout" });
+  const windows = [page];
+  while (windows.length < 7) windows.push(await openTab(page));
+  for (const window of windows) {
+    await tapButton(window, "All items");
+    await waitForTitles(window, ["Camp", "Scout"]);
+  }
+  for (const title of ["Cut line", "Mop up"]) {
+    await tapButton(page, "Edit");
+    await submitForm(page, { title });
+    for (const window of windows) await waitForTitles(window, ["Camp", title]);
+    await windows.pop()?.close();
+  }
+  await page.getByLabel("Search all boards").fill("hose");
+  await page.getByText("0 matching items.").waitFor();
+  assertClean();
+});
+
+test("the second tap on Save does not open the task that the form covered", async (context) => {
+  const [device] = await startDevices(context, "engine-12");
+  const { page } = await openConsole(context, device);
+  await createBoard(page, "Camp");
+  for (const title of ["Scout", "Cut line"]) await createItem(page, "task", { Title: title });
+  await page.setViewportSize({ width: 600, height: 960 });
+  await tapButton(page, "All items");
+  await tapButton(findRow(page, "Scout"), "Edit");
+  const dialog = await fillForm(page, { title: "Scout north" });
+  await dialog.locator("button.primary").tap({ trial: true });
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 3_600_000);
+  await submitForm(page);
+  await page.clock.runFor(200);
+  await findRow(page, "Cut line").getByRole("button", { name: "Edit" }).tap({ force: true });
+  assert.equal(await dialog.count(), 0);
+  await page.clock.resume();
+  // The clock's jump can time out a request, and the page shifts when that error disappears.
+  await page.locator("#refresh-error").waitFor({ state: "hidden" });
+  await page.locator("#delivery-state.warning").waitFor();
+  await tapButton(findRow(page, "Scout north"), "Edit");
+  await dialog.getByRole("heading", { name: "Edit Scout north" }).waitFor();
 });

@@ -4,7 +4,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import {
   checkLayout,
+  createBoard,
   createIncident,
+  createItem,
   fillForm,
   findRow,
   openConsole,
@@ -123,4 +125,21 @@ test("Status names the author of a held-back edit", async (context) => {
   await page.route("**/v1/status?*", (route) => route.fulfill({ json }));
   await tapButton(page, "Status");
   await findRow(page, "Edit by engine-12").getByText(`Waits for edit ${id} by engine-12`).waitFor();
+});
+
+test("a sync with a peer that takes none of the edits is a warning", async (context) => {
+  const [engine, peer, archive] = await startDevices(context, "engine-12", "peer", "hq");
+  await peer.kill();
+  await peer.start("--relay-budget", "0");
+  const { page, assertClean } = await openConsole(context, engine);
+  await createBoard(page, "Crew");
+  await createItem(page, "task", { Title: "Scout" });
+  await startSync(page, peer.listen);
+  await page
+    .locator("#sync-notice .warning")
+    .getByText(/edits? only on this device/)
+    .waitFor();
+  await startSync(page, archive.listen);
+  await page.locator("#sync-notice .success").getByText("Synced with hq").waitFor();
+  assertClean();
 });
