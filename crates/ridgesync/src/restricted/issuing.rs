@@ -41,7 +41,7 @@ pub fn grant_access(
         if let Some(other) = groups.keys().find(|other| GroupId::new(other) == GroupId::new(group)) {
             return Err(Error::InvalidArgument(format!("access group {group:?} has the hash of {other:?}")));
         }
-        let member_count = BTreeSet::from_iter(state.list_members().iter().chain(devices)).len();
+        let member_count = BTreeSet::from_iter(state.list_grantees().iter().chain(devices)).len();
         if member_count > MAX_GROUP_MEMBER_COUNT {
             return Err(Error::InvalidArgument(format!(
                 "access group {group:?} would have {member_count} devices, which exceeds the limit {MAX_GROUP_MEMBER_COUNT}"
@@ -49,7 +49,12 @@ pub fn grant_access(
         }
         list_latest_keys(&state).into_iter().try_for_each(|key_id| {
             let lacks_key = |device: &DeviceId| !state.has_key_grant(*device, key_id);
-            file.add_grants(group, key_id, BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)))
+            file.add_grants(
+                group,
+                key_id,
+                false,
+                BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)),
+            )
         })
     })
 }
@@ -155,7 +160,7 @@ impl StatementFile {
 
     /// Withdraws the members among `devices`, and the revoked ones. Without any, the key stays.
     fn rotate_key(&mut self, group: &str, state: &GroupState, devices: &[DeviceId]) -> Result<()> {
-        let (withdrawn, kept): (Vec<_>, Vec<_>) = state.list_members().into_iter().partition(|&member| {
+        let (withdrawn, kept): (Vec<_>, Vec<_>) = state.list_grantees().into_iter().partition(|&member| {
             devices.contains(&member)
                 || self.authority.find_record(member).is_some_and(|record| record.is_revoked)
         });
@@ -174,15 +179,17 @@ impl StatementFile {
                 key_id,
                 replaced: replaced.clone(),
                 devices: devices.to_vec(),
+                renewal_count: kept.len(),
             });
         }
-        self.add_grants(group, key_id, kept)
+        self.add_grants(group, key_id, true, kept)
     }
 
     fn add_grants(
         &mut self,
         group: &str,
         key_id: KeyId,
+        is_renewal: bool,
         devices: impl IntoIterator<Item = DeviceId>,
     ) -> Result<()> {
         let key = GroupKey::derive(&self.authority.get_seed(), group, key_id);
@@ -204,7 +211,12 @@ impl StatementFile {
         };
         for keys in devices.into_iter().map(wrap_key).collect::<Result<Vec<_>>>()?.chunks(KEYS_PER_STATEMENT)
         {
-            self.added.push(Statement::Grant { group: group.to_owned(), key_id, keys: keys.to_vec() });
+            self.added.push(Statement::Grant {
+                group: group.to_owned(),
+                key_id,
+                is_renewal,
+                keys: keys.to_vec(),
+            });
         }
         Ok(())
     }

@@ -6,16 +6,24 @@ use ridgesync_core::{DeviceId, Notice, SignedNotice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keys::{GroupKey, KeyId, ReplacedKey, WrappedKey};
+use super::keys::{FIRST_KEY_ID, GroupKey, KeyId, ReplacedKey, WrappedKey};
 use crate::{Error, Result};
 
 /// The content of a [`Notice::Statement`]. A device ignores one that it cannot decode.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Statement {
-    /// Gives each of `keys`' devices the key `key_id`, and so all that it has replaced.
-    Grant { group: String, key_id: KeyId, keys: Vec<(DeviceId, WrappedKey)> },
-    /// Replaces keys by `key_id`. Each of `devices` is no member until a grant gives it that key.
-    Withdrawal { group: String, key_id: KeyId, replaced: Vec<ReplacedKey>, devices: Vec<DeviceId> },
+    /// Gives each of `keys`' devices the key `key_id`, and so all that it has replaced. `is_renewal` is true if the
+    /// rotation to that key has issued it.
+    Grant { group: String, key_id: KeyId, is_renewal: bool, keys: Vec<(DeviceId, WrappedKey)> },
+    /// Replaces keys by `key_id`. Each of `devices` is no member until a grant gives it that key. The rotation
+    /// renews the grants of `renewal_count` devices.
+    Withdrawal {
+        group: String,
+        key_id: KeyId,
+        replaced: Vec<ReplacedKey>,
+        devices: Vec<DeviceId>,
+        renewal_count: usize,
+    },
 }
 
 /// An access group, as far as its statements have reached this device.
@@ -49,6 +57,10 @@ pub(super) struct GroupState {
     withdrawals: BTreeMap<DeviceId, BTreeSet<KeyId>>,
     /// The keys that the key of each rotation replaces.
     rotations: BTreeMap<KeyId, Vec<ReplacedKey>>,
+    /// The `renewal_count` of each rotation.
+    issued_renewal_counts: BTreeMap<KeyId, usize>,
+    /// The number of devices in the known renewals of each rotation.
+    known_renewal_counts: BTreeMap<KeyId, usize>,
 }
 
 impl Statement {
@@ -66,7 +78,10 @@ impl Statement {
 
     pub fn may_concern_device(&self, device: DeviceId) -> bool {
         match self {
-            Self::Grant { keys, .. } => keys.iter().any(|(member, _)| *member == device),
+            // A renewal can complete a rotation that omits `device`.
+            Self::Grant { is_renewal, keys, .. } => {
+                *is_renewal || keys.iter().any(|(member, _)| *member == device)
+            }
             // The keys that it replaces can include one that withdrew `device`.
             Self::Withdrawal { .. } => true,
         }
@@ -74,9 +89,24 @@ impl Statement {
 }
 
 impl GroupState {
+    /// Whether `device` has a valid grant whose keys lead to the first key, and to the key of each complete rotation.
+    /// An incomplete rotation does not count, so that an interrupted meeting takes no board from a remaining member.
+    pub fn is_member(&self, device: DeviceId) -> bool {
+        let ids = self.collect_key_ids(device);
+        self.has_valid_grant(device)
+            && ids.contains(&FIRST_KEY_ID)
+            && self.rotations.keys().all(|&id| ids.contains(&id) || !self.is_rotation_complete(id))
+    }
+
+    /// Whether the withdrawal and all renewals of the rotation `id` are known.
+    fn is_rotation_complete(&self, id: KeyId) -> bool {
+        let known_count = self.known_renewal_counts.get(&id).copied().unwrap_or(0);
+        self.issued_renewal_counts.get(&id).is_some_and(|&issued_count| known_count >= issued_count)
+    }
+
     /// Whether `device` has a grant, and has been given the key of each of its withdrawals. A rotation that was issued
     /// without knowledge of a withdrawal does not replace that key, so it cannot undo the withdrawal.
-    pub fn is_member(&self, device: DeviceId) -> bool {
+    fn has_valid_grant(&self, device: DeviceId) -> bool {
         self.has_had_grant(device)
             && self.withdrawals.get(&device).is_none_or(|ids| ids.is_subset(&self.collect_key_ids(device)))
     }
@@ -96,6 +126,11 @@ impl GroupState {
     /// Ascending.
     pub fn list_members(&self) -> Vec<DeviceId> {
         self.grants.keys().copied().filter(|&device| self.is_member(device)).collect()
+    }
+
+    /// The devices with a valid grant, ascending. Unlike a member, such a device may lack keys.
+    pub fn list_grantees(&self) -> Vec<DeviceId> {
+        self.grants.keys().copied().filter(|&device| self.has_valid_grant(device)).collect()
     }
 
     /// The keys of rotations that no other has replaced, ascending. It is empty before the first rotation.
@@ -174,15 +209,19 @@ pub(super) fn collect_groups<'a>(
     let mut groups = BTreeMap::<_, GroupState>::new();
     for statement in statements.into_iter().filter_map(Statement::parse) {
         match statement {
-            Statement::Grant { group, key_id, keys } => {
+            Statement::Grant { group, key_id, is_renewal, keys } => {
                 let state = groups.entry(group).or_default();
+                if is_renewal {
+                    *state.known_renewal_counts.entry(key_id).or_default() += keys.len();
+                }
                 for (device, key) in keys {
                     state.grants.entry(device).or_default().insert(key_id, key);
                 }
             }
-            Statement::Withdrawal { group, key_id, replaced, devices } => {
+            Statement::Withdrawal { group, key_id, replaced, devices, renewal_count } => {
                 let state = groups.entry(group).or_default();
                 state.rotations.insert(key_id, replaced);
+                state.issued_renewal_counts.insert(key_id, renewal_count);
                 for device in devices {
                     state.withdrawals.entry(device).or_default().insert(key_id);
                 }

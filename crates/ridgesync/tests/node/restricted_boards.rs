@@ -230,3 +230,29 @@ async fn withdrawals_from_copies_of_the_fleet_directory_both_hold_until_a_later_
     let notes = Vec::from_iter(read_items(&first).into_iter().map(|(.., fields)| fields["note"].clone()));
     assert_eq!(notes, ["secret".into(), "secret".into()]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_keeps_its_boards_in_each_order_of_the_statements_of_a_rotation() {
+    for is_reversed in [false, true] {
+        let fleet = Fleet::new();
+        let ([first, second], boards) = start_members(&fleet, 1).await;
+        let withdrawn = [second.info().device];
+        let mut statements =
+            withdraw_access(&fleet.get_path("fleet"), "medical", &withdrawn, &first.list_statements())
+                .unwrap();
+        assert_eq!(statements.len(), 2);
+        if is_reversed {
+            statements.reverse();
+        }
+        for (index, statement) in statements.into_iter().enumerate() {
+            first.submit_notices(vec![statement]).await.unwrap();
+            first
+                .commit(vec![build_create(boards[0], format!("p{index}"), "secret".into())], None)
+                .await
+                .unwrap();
+            let notes =
+                Vec::from_iter(read_items(&first).into_iter().map(|(.., fields)| fields["note"].clone()));
+            assert_eq!(notes, vec![Value::from("secret"); index + 1]);
+        }
+    }
+}
