@@ -6,7 +6,8 @@
 
 **Cause.** Learning a first name changed only the directory, and staged no change.
 
-**Fix.** The first name of an active board stages a change that lists it in `replaced_boards`. That also announces a restricted board which becomes readable with its name.
+**Fix.** The first name of an active board stages a change that lists it in `boards`, or a restricted one, which becomes readable with its name, in `replaced_boards`.
+The first version listed all there, so an archive announced each new board twice, which the audit's `archive-lists-new-board` found.
 
 **Test.** `answers/late_board_name_has_no_event`.
 

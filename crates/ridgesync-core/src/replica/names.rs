@@ -52,7 +52,9 @@ fn record_names(
     staging.record(event)?;
     if !boards.is_empty() {
         boards.sort_unstable();
-        staging.push_change(Change { replaced_boards: boards, ..Change::default() });
+        // Clients can read a restricted board only once it has its name.
+        let (replaced_boards, boards) = boards.into_iter().partition(|board| board.has_restricted_marker());
+        staging.push_change(Change { boards, replaced_boards, ..Change::default() });
     }
     Ok(())
 }

@@ -16,7 +16,7 @@ pub struct Change {
     pub transactions: Vec<Dot>,
     /// Without coalescing: transactions that snapshots made visible in an earlier step, and whose entries have now arrived.
     pub earlier_transactions: Vec<Dot>,
-    /// The active boards that those transactions touch.
+    /// The active boards that those transactions touch, or whose name has arrived.
     pub boards: Vec<BoardId>,
     /// The boards that were created, activated, or changed by a snapshot or a state transfer. They show all of `cut`.
     pub replaced_boards: Vec<BoardId>,
