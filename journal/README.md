@@ -80,6 +80,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
 | [local-history](decisions/local-history.md) | **Superseded.** In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
+| [membership-requires-keys](decisions/membership-requires-keys.md) | A device is a member only if its keys lead to the first key and to that of each complete rotation. An incomplete rotation does not count, so a cut meeting takes no board from a member. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
 | [move-rules](decisions/move-rules.md) | Forwarding addresses, births, immediate repair and expiry. |
@@ -190,9 +191,13 @@ Each has a file of its own.
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
 - [The change stream lists forbidden boards](bugs/0.7/change-stream-lists-forbidden-boards.md)
+- [The checker took the past of a written-off entry as delivered](bugs/0.7/checker-credits-past-of-written-off-entries.md)
 - [A closing ended the relaying of its board's alerts](bugs/0.7/closing-ends-relaying-of-alerts.md)
 - [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
 - [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
+- [The console's conditions, messages and names misled](bugs/0.7/console-conditions-and-names-mislead.md)
+- [The console hid alerts, and showed unsent ones as delivered](bugs/0.7/console-hides-alerts-and-their-delivery.md)
+- [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
 - [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
@@ -202,18 +207,23 @@ Each has a file of its own.
 - [A commit was acknowledged although the board mirror had failed](bugs/0.7/failed-board-mirror-is-acknowledged.md)
 - [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
 - [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
+- [A lost copy confirms a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
 - [`find` missed shown values and imported names](bugs/0.7/find-misses-shown-values.md)
+- [A follower behind a gateway never joins a reopened board](bugs/0.7/follower-behind-gateway-misses-reopening.md)
 - [A follower never joins a reopened and assigned board](bugs/0.7/follower-misses-reopened-board.md)
+- [A reply to another device makes a gateway discard boards](bugs/0.7/foreign-reply-discards-gateway-board.md)
 - [The directories of 0.6.0 were decoded with later types](bugs/0.7/format-6-was-misread.md)
 - [A full disk discarded revocations and other notices](bugs/0.7/full-disk-drops-notices.md)
 - [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
+- [A full dispatcher evicted the alert that it had just sent](bugs/0.7/full-dispatcher-evicts-its-newest-alert.md)
 - [A live relay with a nearly full budget stopped passing edits on](bugs/0.7/full-relay-skips-neighborhood.md)
 - [A full tablet evicted a new alert on arrival](bugs/0.7/full-tablet-evicts-newest-alert.md)
 - [A full tablet deleted the only copy of its acknowledgement](bugs/0.7/full-tablet-evicts-own-acknowledgement.md)
 - [A contact in the future hid a stale device](bugs/0.7/future-contact-hides-stale-device.md)
 - [Generated ids repeat after a restart](bugs/0.7/generated-ids-repeat-after-restart.md)
+- [A newly granted device shows every value as U+FFFD after a cut meeting](bugs/0.7/grant-precedes-keys-of-history.md)
 - [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
@@ -221,6 +231,8 @@ Each has a file of its own.
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
+- [A file that a meeting has overtaken inflates every export](bugs/0.7/late-file-inflates-every-export.md)
+- [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
@@ -258,4 +270,5 @@ Each has a file of its own.
 - [`if_match` accepted a stale write on a pending task](bugs/0.7/version-tag-of-pending-task.md)
 - [Each move grew with the void copies of its task](bugs/0.7/void-copies-enlarge-moves.md)
 - [A void copy with an equal stamp made holders differ](bugs/0.7/void-copy-with-equal-stamp.md)
+- [A withdrawal from restored headquarters leaves a member without the key](bugs/0.7/withdrawal-after-restore-omits-member.md)
 - [A withdrawal after a restore undoes itself and the earlier one](bugs/0.7/withdrawal-after-restore-regrants.md)
