@@ -1,5 +1,6 @@
 //! Sending, listing, following and acknowledging alerts.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 
 use axum::Json;
@@ -97,8 +98,18 @@ pub(super) async fn list_alerts(
     }
     let receive_alert =
         async |mut subscription: AlertSubscription| Some((subscription.next_alert().await?, subscription));
+    let mut unacknowledged_ids = BTreeSet::new();
+    // An alert that was streamed as unacknowledged also gets the event with which it leaves that list.
+    let mut select_event = move |alert: &AlertInfo| {
+        if alert.is_own || alert.is_acknowledged || alert.is_removed {
+            unacknowledged_ids.remove(&alert.id)
+        } else {
+            unacknowledged_ids.insert(alert.id);
+            true
+        }
+    };
     let events = stream::unfold(node.subscribe_to_alerts(), receive_alert)
-        .filter(move |alert| ready(!(unacknowledged && (alert.is_own || alert.is_acknowledged))))
+        .filter(move |alert| ready(!unacknowledged || select_event(alert)))
         .map(|alert| {
             let mut event = b"event: alert\ndata: ".to_vec();
             write_json(&mut event, &alert);

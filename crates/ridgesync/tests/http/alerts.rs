@@ -45,6 +45,7 @@ fn a_follower_gets_the_listed_alerts_and_then_each_change() {
     assert_eq!([all.next().unwrap().id, open.next().unwrap().id], [first; 2]);
     crew.client.acknowledge_alert(first).unwrap();
     assert_eq!(all.next().unwrap().acknowledged_by, ["crew"]);
+    assert!(open.next().is_some_and(|alert| alert.id == first && alert.is_acknowledged));
     crew.node.add_peer(ridgesync::PeerConfig::new(archive.get_listen_address())).unwrap();
     wait_until(|| archive.node.list_alerts()[0].acknowledged_by == ["crew"]);
     let second = archive.client.send_alert(&[board], "second", None).unwrap();
