@@ -263,6 +263,7 @@ Each has a file of its own.
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
+- [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
 - [A move showed a written-off value without its transaction](bugs/0.7/unarchived-move-shows-written-off-value.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
