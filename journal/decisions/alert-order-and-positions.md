@@ -18,7 +18,17 @@ listed F, and L's sender, an hour later, has listed neither. Then F precedes D, 
 | The ids of all predecessors, sorted by the reader | Exact, but about 9 bytes for each sender that the author lists, in every alert |
 | **Lists of future times, each with its boards** | A device without those boards ignores them. One with them needs evidence of who is wrong, and takes its own clock at the alert's arrival. |
 
-If the reader's clock is slow, each board looks postdated, and it falls back to common boards and `sent_at_s`. On F's own boards L still precedes D: the cycle is broken at the edge that no sender has seen.
+The first build ignored every unshared bound of a board with a postdated alert, which [broke the causal order](../bugs/0.7/fast-alert-ends-order-across-boards.md) where no cycle existed.
+
+| which unshared bounds a reader ignores | verdict |
+|---|---|
+| **All on a board with a postdated alert** | Replaced. One old alert ended the order between boards for 30 days. |
+| Those that start with a postdated tick | A follower keeps only the greatest bound of a board. If that is ignored and its predecessor's lesser one is not, the order breaks even on a common board. |
+| Those up to the board's latest postdated tick | Sound, but a correction with a right clock still precedes its alert until that date. |
+| The same, only if a later tick does not follow that date | Takes a follower with a slow clock for a cycle. |
+| **The same, and that alert is also no older by age** | No new field. Ages miss the time in switched-off devices, which can hide a cycle or feign one. |
+
+If the reader's clock is slow, each alert looks postdated and none is evidence of a cycle, so it applies every bound. On F's own boards L still precedes D: the cycle is broken at the edge that no sender has seen.
 
 ## An archive's position in a tablet's log
 

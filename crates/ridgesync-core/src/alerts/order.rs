@@ -4,11 +4,13 @@
 //! *bounds*: those ticks, each for the boards that they come from. Its *rank* on a device is the greatest bound for a board of that
 //! device, and then its own tick. Ranks compare lexicographically, so alerts with one bound are in the order of their own times.
 
+use std::collections::BTreeMap;
+
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Content;
-use crate::{BoardSet, DecodeError, Scope};
+use crate::{BoardId, BoardSet, DecodeError, Scope};
 
 /// The most bounds of each kind. The least ones merge, so that a fast clock's bound keeps its own boards.
 const MAX_BOUND_COUNT: usize = 6;
@@ -42,16 +44,56 @@ struct Bound {
     ticks: Vec<Tick>,
 }
 
-/// The boards whose bounds apply on one device.
+/// Selects the bounds that apply on one device.
 pub(crate) struct RankScope {
-    shared: Scope,
-    /// For the bounds without `is_shared`. It omits each board that has an alert from a fast clock.
-    unshared: Scope,
+    listed: Scope,
+    /// For each board, the greatest first tick of a bound without `is_shared` that does not apply. Lesser ones must not apply
+    /// either: a follower keeps only the greatest bound of a board, and would otherwise precede an alert with a lesser one.
+    cutoffs: BTreeMap<BoardId, Tick>,
 }
 
 impl RankScope {
-    pub fn new(listed: Scope, postdated_boards: BoardSet) -> Self {
-        Self { unshared: listed.difference(&Scope::Only(postdated_boards)), shared: listed }
+    /// Applies every bound on a board of `listed`.
+    pub fn new(listed: Scope) -> Self {
+        Self { listed, cutoffs: BTreeMap::new() }
+    }
+
+    /// Sets a cutoff at each of the `postdated` alerts whose tick, as a bound without `is_shared`, would rank one of the
+    /// `trusted` alerts after a later one that does not follow that date. Each of `trusted` has its age in seconds.
+    pub fn exclude_conflicting_dates(&mut self, postdated: &[&Content], trusted: &[(&Content, u32)]) {
+        // For each date, the least tick and the greatest age of the alerts that follow it.
+        let mut followers = BTreeMap::<Tick, (Tick, u32)>::new();
+        for &(content, age_s) in trusted {
+            let bounds = content.order.bounds.iter().filter(|bound| !bound.is_shared);
+            for date in bounds.filter_map(|bound| content.list_ticks(bound).next()) {
+                let earliest = followers.entry(date).or_insert((content.get_tick(), age_s));
+                *earliest = (earliest.0.min(content.get_tick()), earliest.1.max(age_s));
+            }
+        }
+        let mut dates = Vec::from_iter(postdated.iter().filter_map(|content| {
+            Some((content.get_tick(), *followers.get(&content.get_tick())?, &content.boards))
+        }));
+        if dates.is_empty() {
+            return;
+        }
+        dates.sort_unstable_by_key(|(date, ..)| *date);
+        let mut ranks = Vec::from_iter(
+            trusted
+                .iter()
+                .map(|(content, age_s)| (content.compute_rank(self)[0], content.get_tick(), *age_s)),
+        );
+        ranks.sort_unstable();
+        let mut ranks = ranks.into_iter().peekable();
+        let (mut greatest_tick, mut least_age_s) = (Tick::default(), u32::MAX);
+        for (date, (follower_tick, follower_age_s), boards) in dates {
+            while let Some((_, tick, age_s)) = ranks.next_if(|(first_tick, ..)| *first_tick < date) {
+                (greatest_tick, least_age_s) = (greatest_tick.max(tick), least_age_s.min(age_s));
+            }
+            // A follower with a slow clock also has a lesser tick than earlier alerts, but it has a lesser age too.
+            if greatest_tick > follower_tick && least_age_s <= follower_age_s {
+                self.cutoffs.extend(boards.iter().map(|board| (board, date)));
+            }
+        }
     }
 }
 
@@ -140,8 +182,9 @@ impl Content {
     /// A device with `scope` lists alerts by ascending rank.
     pub fn compute_rank(&self, scope: &RankScope) -> Vec<Tick> {
         let is_applied = |bound: &&Bound| {
-            let scope = if bound.is_shared { &scope.shared } else { &scope.unshared };
-            !scope.select(self.get_bound_boards(bound)).is_empty()
+            let date = self.list_ticks(bound).next();
+            let boards = scope.listed.select(self.get_bound_boards(bound));
+            boards.iter().any(|board| bound.is_shared || date > scope.cutoffs.get(&board).copied())
         };
         let greatest = self.order.bounds.iter().filter(is_applied).max_by_key(|bound| &bound.ticks);
         greatest.into_iter().flat_map(|bound| self.list_ticks(bound)).chain([self.get_tick()]).collect()

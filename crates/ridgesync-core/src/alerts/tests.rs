@@ -104,7 +104,7 @@ fn the_rank_offset_of_release_0_6_keeps_its_meaning() {
     let mut contents = Vec::from([(100, 0), (100, 1), (102, 0), (5, 98), (104, 0), (100, 900)].map(decode));
     let order = Order::follow_alerts(&Vec::from_iter(&contents), 101, &boards);
     contents.push(Content { order, ..decode((101, 0)) });
-    let scope = RankScope::new(Scope::Only(boards.clone()), BoardSet::default());
+    let scope = RankScope::new(Scope::Only(boards.clone()));
     assert!(contents.is_sorted_by(|left, right| left.compute_rank(&scope) < right.compute_rank(&scope)));
 }
 

@@ -1,5 +1,7 @@
 //! The alerts that a device's users see.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::alerts::{AlertId, AlertLog, RankScope, Thread};
@@ -185,10 +187,19 @@ impl View {
             return threads;
         }
         let own_boards = collect_boards(log.list_sent_threads(self.0.device()));
-        let postdated_boards = collect_boards(log.list_threads(0).filter(|thread| thread.is_postdated()));
-        let scope = RankScope::new(scope.union(&Scope::Only(own_boards)), postdated_boards);
+        let mut rank_scope = RankScope::new(scope.union(&Scope::Only(own_boards)));
+        // These come from the whole log, so that a filter does not change the order.
+        let (mut postdated, mut trusted) = (Vec::new(), Vec::new());
+        for thread in log.list_threads(0) {
+            if thread.is_postdated() {
+                postdated.extend(thread.content().map(Arc::as_ref));
+            } else if self.0.is_alert_listed(thread, scope) {
+                trusted.extend(thread.content().map(|content| (content.as_ref(), log.get_age_s(thread))));
+            }
+        }
+        rank_scope.exclude_conflicting_dates(&postdated, &trusted);
         threads.sort_by_cached_key(|thread| {
-            (thread.content().map(|content| content.compute_rank(&scope)), thread.id())
+            (thread.content().map(|content| content.compute_rank(&rank_scope)), thread.id())
         });
         threads
     }

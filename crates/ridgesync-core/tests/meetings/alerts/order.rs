@@ -64,6 +64,54 @@ fn a_slow_clock_follows_the_alerts_of_other_boards() {
 }
 
 #[test]
+fn a_correction_on_another_board_follows_its_alert_after_a_fast_clock() {
+    // The fast alert's date has passed or is ahead, and the correction's clock is slow or right.
+    for (delay_s, lead_s) in [(7 * DAY_S, -3_600), (600, -3_600), (600, 0)] {
+        let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+        fleet.send_alert_with_lead(LOOKOUT, "A", "fast", DAY_S);
+        fleet.meet_all();
+        fleet.pass_time(delay_s.unsigned_abs());
+        fleet.send_alert_with_lead(SENDER, "A", "order", 0);
+        fleet.meet_all();
+        fleet.send_alert_with_lead(CREW, "B", "correction", lead_s);
+        fleet.meet_all();
+        for device in [ARCHIVE, SENDER, CREW, LOOKOUT] {
+            let texts = fleet.list_alert_texts(device);
+            assert_eq!(texts, ["fast", "order", "correction"], "delay_s {delay_s}, lead_s {lead_s}");
+        }
+    }
+}
+
+#[test]
+fn a_slow_correction_follows_an_alert_whose_sender_lacked_the_fast_one() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+    fleet.send_alert_with_lead(LOOKOUT, "A", "fast", DAY_S);
+    fleet.send_alert_with_lead(SENDER, "A", "order", 0);
+    fleet.meet_all();
+    fleet.now.monotonic_ms += 10_000;
+    fleet.pass_time(10);
+    fleet.send_alert_with_lead(CREW, "B", "correction", -3_600);
+    fleet.meet_all();
+    assert_eq!(fleet.list_alert_texts(ARCHIVE), ["order", "fast", "correction"]);
+}
+
+#[test]
+fn a_conflicting_date_affects_no_alert_after_that_date() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+    fleet.send_alert_with_lead(LOOKOUT, "A", "fast", DAY_S);
+    fleet.run_meeting(LOOKOUT, SENDER, true);
+    fleet.send_alert_with_lead(SENDER, "B", "1", 0);
+    fleet.send_alert_with_lead(CREW, "B", "2", 0);
+    fleet.meet_all();
+    fleet.pass_time(2 * DAY_S.unsigned_abs());
+    fleet.send_alert_with_lead(SENDER, "A", "order", 0);
+    fleet.meet_all();
+    fleet.send_alert_with_lead(CREW, "B", "correction", -3_600);
+    fleet.meet_all();
+    assert_eq!(fleet.list_alert_texts(ARCHIVE), ["1", "2", "fast", "order", "correction"]);
+}
+
+#[test]
 fn random_clocks_keep_the_promised_order() {
     run_seeds(run_execution);
 }
