@@ -207,6 +207,7 @@ Each has a file of its own.
 - [A commit was acknowledged although the board mirror had failed](bugs/0.7/failed-board-mirror-is-acknowledged.md)
 - [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
 - [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
+- [One alert from a fast clock ended the order between boards](bugs/0.7/fast-alert-ends-order-across-boards.md)
 - [A lost copy confirms a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)

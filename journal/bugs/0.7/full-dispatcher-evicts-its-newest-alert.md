@@ -6,7 +6,7 @@
 
 **Cause.** All sent and acknowledged alerts went before any unacknowledged one, whatever their age.
 
-**Fix.** The latest 256 of them stay.
+**Fix.** 256 of them stay: the latest of each sender in turn, so among 256 senders only the dispatcher's newest.
 
 **Test.** `answers/full_dispatcher_evicts_its_newest_alert`.
 
