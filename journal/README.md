@@ -73,6 +73,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
+| [landing-0.7](decisions/landing-0.7.md) | Each group of fixes had an independent test on real nodes before it landed. Ten faults came from the fixes themselves, and one fix was undone. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [lexicon](decisions/lexicon.md) | An archive counts the fleet's words, and devices keep that lexicon for their text models. It saves 5% of an `uneven` catch-up and 1% on `reference`, and costs up to 446 kB once. |
 | [link-class](decisions/link-class.md) | Declared and measured links. |
@@ -180,6 +181,7 @@ Each has a file of its own.
 
 - [The interfaces omitted five facts about alerts](bugs/0.7/alert-interfaces-omit-facts.md)
 - [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
+- [An archive's memory for each session exceeded its limit by chance](bugs/0.7/archive-memory-exceeds-limit-by-chance.md)
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)

@@ -1,5 +1,5 @@
 """Expected: an import never changes an existing item, also one that has not reached the importing device (C16).
-Open: the item gains each field of the row that it has never had.
+Once: the item gains each field of the row that it has never had.
 """
 
 from support.case import IS_CONTROL, check_condition

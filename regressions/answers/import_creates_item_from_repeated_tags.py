@@ -1,5 +1,5 @@
 """Expected: a row of column tags creates no item.
-Open: in two concatenated files, the tags below the repeated header become an item, without a warning.
+Once: in two concatenated files, the tags below the repeated header become an item, without a warning.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a row that can be an item or a total is imported, or the import refuses the file and names it (C20).
-Open: `total-station` is dropped with a warning and exit status 0, if its count equals the sum of the rows above.
+Once: `total-station` is dropped with a warning and exit status 0, if its count equals the sum of the rows above.
 """
 
 from support.case import IS_CONTROL, check_condition

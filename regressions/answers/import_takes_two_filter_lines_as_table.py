@@ -1,5 +1,5 @@
 """Expected: if two lines can be the header, the import refuses the file and names both (C19).
-Open: after two filter lines and no blank line, the first is taken as the header, with a warning and exit status 0.
+Once: after two filter lines and no blank line, the first is taken as the header, with a warning and exit status 0.
 """
 
 from support.case import IS_CONTROL, check_condition

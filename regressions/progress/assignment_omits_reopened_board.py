@@ -1,5 +1,5 @@
 """Expected: a follower joins a board that dispatch has reopened and then assigned.
-Open: the tablet has heard only of the closing, and its uplink does not bring the reopening.
+Once: the tablet has heard only of the closing, and its uplink does not bring the reopening.
 """
 
 from support.api import update_board

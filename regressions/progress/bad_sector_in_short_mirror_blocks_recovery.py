@@ -1,5 +1,5 @@
 """Expected: a tablet rebuilds a damaged store without an operator (S11).
-Open: with a lasting bad sector in a short mirror, it does not start. The control has a long mirror.
+Once: with a lasting bad sector in a short mirror, it does not start. The control has a long mirror.
 """
 
 import os

@@ -1,5 +1,5 @@
 """Expected: damage causes a rebuild without an operator, and a write that fits is accepted (S11, S16, B6).
-Open: if the damaged store has other devices' unarchived transactions, and no copy of them fits beside it, the tablet
+Once: if the damaged store has other devices' unarchived transactions, and no copy of them fits beside it, the tablet
 keeps it and only reads and uploads until space is freed.
 """
 

@@ -1,5 +1,5 @@
 """Expected: a tablet behind relays is current after one round trip of them, also with a retention period of 6 hours
-(B2). Open: the relays drop the history on the way, and the scenario ends before the tablet's request for snapshots is
+(B2). Once: the relays drop the history on the way, and the scenario ends before the tablet's request for snapshots is
 answered.
 """
 

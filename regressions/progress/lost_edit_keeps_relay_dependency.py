@@ -1,5 +1,5 @@
 """Expected: data that a tablet only relays creates no dependency, and one lost database blocks nobody (G3, G11).
-Open: if the tablet has also lost an unarchived transaction that it shows, it depends on both.
+Once: if the tablet has also lost an unarchived transaction that it shows, it depends on both.
 """
 
 import signal

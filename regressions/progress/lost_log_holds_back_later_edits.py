@@ -1,5 +1,5 @@
 """Expected: whoever shows a transaction can pass it on, also without an archive (G11, G14, B2).
-Open: a tablet that has lost its log still shows a destroyed author's draw. Peers hold its own later draw back until a
+Once: a tablet that has lost its log still shows a destroyed author's draw. Peers hold its own later draw back until a
 write-off.
 """
 

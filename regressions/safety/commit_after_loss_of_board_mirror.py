@@ -1,4 +1,4 @@
-"""Expected: a commit follows all that its device committed earlier (G1, B4). Open: a tablet that has lost its database
+"""Expected: a commit follows all that its device committed earlier (G1, B4). Once: a tablet that has lost its database
 and its board mirror lacks the causal past of its own transaction. It accepts a write that cannot follow that one.
 """
 

@@ -1,5 +1,5 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-Open: for a task that has moved, the earlier wins if its author has a transaction from a fast clock only trimmed, from a
+Once: for a task that has moved, the earlier wins if its author has a transaction from a fast clock only trimmed, from a
 catch-up that was interrupted.
 """
 

@@ -1,5 +1,5 @@
 """Expected: an import loses to a concurrent create and its edits (C16).
-Open: it wins if their clock reads the first five minutes of 1970.
+Once: it wins if their clock reads the first five minutes of 1970.
 """
 
 import os

@@ -1,5 +1,5 @@
 """Expected: after a write from a fast clock, the later of two concurrent edits wins, to the second (G8).
-Open: a second has eight stamps for the edits of a field with a future stamp, so a burst gains one for every eight.
+Once: a second has eight stamps for the edits of a field with a future stamp, so a burst gains one for every eight.
 """
 
 from support.case import IS_CONTROL, check_condition

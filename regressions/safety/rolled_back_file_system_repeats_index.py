@@ -1,5 +1,5 @@
 """Expected: `enroll` gives a unique index (O1).
-Open: a rollback of the file system keeps the inodes and times by which `enroll` recognizes a restored fleet directory.
+Once: a rollback of the file system keeps the inodes and times by which `enroll` recognizes a restored fleet directory.
 """
 
 import json

@@ -1,5 +1,5 @@
 """Expected: an edit from a slow clock loses to a concurrent one that a right clock makes a minute later (G8).
-Open: a clock that is over 12 days slow, and reads a date after 2026, dates its edit up to 32 s ahead per year of error.
+Once: a clock that is over 12 days slow, and reads a date after 2026, dates its edit up to 32 s ahead per year of error.
 """
 
 import time
