@@ -20,7 +20,19 @@ if a meeting had brought it. So 275 was due, although no chain of meetings could
 shows it, or when a meeting offers it. Successors of what the device shows stay due without that past. Runs without a write-off are judged as before.
 A transaction on other boards than the device's is still credited, since clients cannot see whether it has arrived. That can only report too much.
 
+**Two gaps in the first fix**, found by an independent review. Both made the checker report too little.
+
+- It withheld the credit for the past of every written-off entry, even from a successor that follows none. The causal rule excuses the same transactions,
+  so nothing reported them. Now each newly shown entry credits its past, less that of the written-off entries that it follows.
+- A delivered successor of a written-off entry was not due while that entry's past was missing. Now a written-off entry waits for no other writer's entries,
+  once the device has written it off, or has met or been answered by an archive that knew of that.
+
+A successor still waits for the earlier entries of the written-off entry's own writer. The optional `--deadlines` check still waits for the whole past.
+
 **Test.** `the_past_of_a_written_off_entry_is_due_only_after_a_meeting_could_bring_it` and
 `an_archive_passes_on_the_past_of_a_written_off_entry_only_after_showing_it`. Each also has the case in which the transaction is still reported as undelivered.
+For the two gaps: `a_write_off_excuses_no_predecessor_of_an_entry_that_does_not_follow_it` and
+`a_delivered_successor_of_a_written_off_entry_is_due_without_that_entrys_past`.
 
-**Cost.** In a run with a write-off, the checker scans a device's absent transactions at each step. Not measured.
+**Cost.** In a run with a write-off, the checker scans a device's absent transactions at each step. While one of them is excused, it also computes the causal
+past of each newly shown entry. Not measured.

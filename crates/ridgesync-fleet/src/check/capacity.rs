@@ -346,7 +346,13 @@ impl<'a> AssuredFlood<'a> {
                 let entries = EntrySet::from_frontier(run.entries, knowledge.closed.insert(closed));
                 knowledge.known_archived = knowledge.known_archived.union(&entries);
                 knowledge.archive_times.insert(device, at);
-                offer.archive_states.push(Arc::new(ArchiveState { archive: device, at, entries }));
+                let written_off = knowledge.holdings.written_off.clone();
+                offer.archive_states.push(Arc::new(ArchiveState {
+                    archive: device,
+                    at,
+                    entries,
+                    written_off,
+                }));
                 offer.entries = offer.entries.union(&received);
             } else {
                 let retained = knowledge.holdings.collect_retained(
@@ -549,6 +555,7 @@ impl Knowledge {
 
     fn add_answer(&mut self, state: &ArchiveState, requested_at: f64) {
         self.holdings.add_answered(&state.entries);
+        self.holdings.add_written_off(&state.written_off);
         let times = self.answer_times.entry(state.archive).or_default();
         *times = (times.0.max(state.at), times.1.max(requested_at));
         join_times(&mut self.archive_times, &HashMap::from_iter([(state.archive, state.at)]));

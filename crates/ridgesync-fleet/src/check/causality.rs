@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::authorship::DiskEvent;
 use super::entries::{Entries, Frontier};
+use super::entry_set::EntrySet;
 use super::step::{Step, create_board_set};
 use super::timeline::Timeline;
 
@@ -77,8 +78,13 @@ impl Causality {
     }
 
     /// Extends `closed`, which is closed under happens-before, as far as it stays so within `frontier`.
-    /// An entry also waits for its possible predecessors.
-    pub fn find_closed_frontier(&self, mut closed: Frontier, frontier: &Frontier) -> Frontier {
+    /// An entry also waits for its possible predecessors. One in `written_off` waits only for its own chain.
+    pub fn find_closed_frontier(
+        &self,
+        mut closed: Frontier,
+        frontier: &Frontier,
+        written_off: &EntrySet,
+    ) -> Frontier {
         let mut has_grown = true;
         while std::mem::take(&mut has_grown) {
             for chain in 0..closed.len() {
@@ -89,6 +95,7 @@ impl Causality {
                         .iter()
                         .chain(possible)
                         .any(|prefix| closed[prefix.chain as usize] < prefix.end)
+                        && !written_off.contains(closed[chain])
                     {
                         break;
                     }

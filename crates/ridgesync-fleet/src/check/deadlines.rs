@@ -32,9 +32,11 @@ impl Deadlines {
             return;
         }
         // A transaction is due only if its whole causal past had a chain of meetings too.
-        let closed = run
-            .causality
-            .find_closed_frontier(holdings.shown.to_frontier(entries), &accepted.to_frontier(entries));
+        let closed = run.causality.find_closed_frontier(
+            holdings.shown.to_frontier(entries),
+            &accepted.to_frontier(entries),
+            &EntrySet::default(),
+        );
         let due = candidates.intersection(&EntrySet::from_frontier(entries, &closed));
         let is_late = |entry: &u32| {
             let entry = entries.get(*entry);

@@ -448,8 +448,9 @@ impl DeviceChecker<'_> {
         }
     }
 
-    /// The chain prefixes that a step has extended beyond `previous_closure`. After a write-off a successor does not prove
-    /// that a transaction on an active board has arrived, so that one counts only once it is in `new_entries`.
+    /// The chain prefixes that a step has extended beyond `previous_closure`. A successor of a written-off entry does not
+    /// prove that a transaction in that entry's past has arrived. On an active board, that transaction counts only once it
+    /// is in `new_entries`, or in the ordered past of one of them.
     fn collect_shown_entries(&self, at: f64, previous_closure: &Frontier, new_entries: &[u32]) -> EntrySet {
         let chains = self.run.entries.chains.iter().zip(&self.state.closure).zip(previous_closure);
         let prefixes: EntrySet = chains
@@ -461,9 +462,20 @@ impl DeviceChecker<'_> {
         }
         let select_unordered =
             |entry: u32| self.run.is_order_written_off(entry, at).then_some(entry..entry + 1);
-        let absent = self.state.absent.ones().filter_map(|entry| select_unordered(entry as u32)).collect();
+        let absent = self.state.absent.ones().map(|entry| entry as u32);
+        let skipped: EntrySet = absent
+            .filter(|&entry| self.run.entries.is_within(entry, &self.state.closure))
+            .filter_map(select_unordered)
+            .collect();
+        let mut excused = skipped.clone();
+        for &entry in new_entries {
+            if excused == EntrySet::default() {
+                break;
+            }
+            excused = excused.difference(&self.run.collect_ordered_past(entry));
+        }
         let late = new_entries.iter().filter_map(|&entry| select_unordered(entry)).collect();
-        prefixes.difference(&absent).union(&late)
+        prefixes.union(&skipped).difference(&excused).union(&late)
     }
 
     fn trace_active_boards(&mut self, at: f64) {

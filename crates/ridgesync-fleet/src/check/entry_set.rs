@@ -29,6 +29,10 @@ impl EntrySet {
         self.bounds.chunks_exact(2).map(|bounds| bounds[0]..bounds[1])
     }
 
+    pub fn contains(&self, entry: u32) -> bool {
+        self.bounds.partition_point(|&bound| bound <= entry) % 2 == 1
+    }
+
     pub fn union(&self, other: &Self) -> Self {
         self.combine(other, |is_in_self, is_in_other| is_in_self || is_in_other)
     }

@@ -15,7 +15,7 @@ use super::run::Run;
 /// A change of one device that its history shows.
 pub(super) enum HoldingsEvent {
     /// It shows these entries, or entries that they happen before. After a write-off, the latter excludes the transactions
-    /// that its active boards still lack.
+    /// that its active boards still lack, if they precede a written-off entry that the shown entry follows.
     Shown(Range<u32>),
     /// Relay data that a full disk was allowed to drop, or archived entries that an injected fault damaged.
     Removed(EntrySet),
@@ -41,6 +41,8 @@ pub(super) struct Holdings {
     visible: EntrySet,
     /// What archives showed when they met the device or answered its requests. It gets only its boards' part.
     answered: EntrySet,
+    /// What the device has written off, or an archive had when it met the device or answered its requests.
+    pub written_off: EntrySet,
     pub active_boards: FixedBitSet,
 }
 
@@ -61,6 +63,10 @@ impl Holdings {
         self.answered = self.answered.union(entries);
     }
 
+    pub fn add_written_off(&mut self, entries: &EntrySet) {
+        self.written_off = self.written_off.union(entries);
+    }
+
     /// `archived` is all that any archive has shown.
     pub fn apply_events<'a>(&mut self, events: impl Iterator<Item = &'a HoldingsEvent>, archived: &EntrySet) {
         let mut shown = Vec::new();
@@ -74,7 +80,10 @@ impl Holdings {
                 }
                 HoldingsEvent::ActiveBoardsChanged(boards) => self.active_boards.clone_from(boards),
                 HoldingsEvent::DiskFailed => self.offered = self.offered.difference(archived),
-                HoldingsEvent::WrittenOff(entries) => self.add_offered(entries),
+                HoldingsEvent::WrittenOff(entries) => {
+                    self.add_offered(entries);
+                    self.add_written_off(entries);
+                }
                 HoldingsEvent::Joined(_) => {}
             }
         }
@@ -111,13 +120,14 @@ impl Holdings {
     }
 
     /// Extends `closed` by the entries of `available` whose predecessors it has. After a write-off the device can show
-    /// an entry without its causal past, for which the successors of that entry then do not wait.
+    /// an entry without its causal past, for which the successors of that entry then do not wait. Nor does an
+    /// entry that it knows to be written off.
     pub fn extend_closed_frontier(&self, run: &Run, mut closed: Frontier, available: &Frontier) -> Frontier {
         if run.write_off_past.is_some() {
             let shown = self.shown.to_frontier(run.entries);
             closed.iter_mut().zip(shown).for_each(|(end, shown_end)| *end = shown_end.max(*end));
         }
-        run.causality.find_closed_frontier(closed, available)
+        run.causality.find_closed_frontier(closed, available, &self.written_off)
     }
 
     /// Whatever its budget and link, a device takes the transactions on its active boards whose causal past is offered.
@@ -125,7 +135,7 @@ impl Holdings {
         let entries = run.entries;
         let mut visible = self.visible.to_frontier(entries);
         let available = self.visible.union(&self.answered).union(offer).to_frontier(entries);
-        let closed = run.causality.find_closed_frontier(visible.clone(), &available);
+        let closed = run.causality.find_closed_frontier(visible.clone(), &available, &EntrySet::default());
         for entry in EntrySet::from_frontier(entries, &closed).difference(&self.visible).ranges().flatten() {
             if entries.get(entry).boards().any(|board| self.active_boards.contains(board)) {
                 run.causality.extend_closure(entries, &mut visible, entry, |_| {});

@@ -100,6 +100,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
         initial_checksums,
         retention_s,
         write_off_past,
+        written_off: write_offs::collect_entries(&authorships, entries),
     };
     let schedule = Schedule::new(scenario, &authorships);
 

@@ -13,8 +13,10 @@ use super::entry_set::EntrySet;
 pub(super) struct ArchiveState {
     pub archive: usize,
     pub at: f64,
-    /// Closed under happens-before.
+    /// Closed under happens-before, except for the past of written-off entries.
     pub entries: EntrySet,
+    /// The entries that it knew to be written off.
+    pub written_off: EntrySet,
 }
 
 #[derive(Clone)]

@@ -5,6 +5,7 @@ use ridgesync_core::ReplicaConfig;
 use super::authorship::Authorship;
 use super::causality::Causality;
 use super::entries::{Entries, Frontier, compute_initial_checksum};
+use super::entry_set::EntrySet;
 use crate::history::Catalog;
 use crate::scenario::{EventKind, Fault, Scenario};
 
@@ -19,6 +20,7 @@ pub(super) struct Run<'a> {
     pub retention_s: f64,
     /// The time of the first write-off, and all that happens before a written-off entry.
     pub write_off_past: Option<(f64, Frontier)>,
+    pub written_off: EntrySet,
 }
 
 impl Run<'_> {
@@ -35,6 +37,21 @@ impl Run<'_> {
         self.write_off_past
             .as_ref()
             .is_some_and(|(since, past)| *since <= at && self.entries.is_within(entry, past))
+    }
+
+    /// The causal past of `entry`, less that of the written-off entries in it. No write-off excuses its absence.
+    pub fn collect_ordered_past(&self, entry: u32) -> EntrySet {
+        let collect_past = |successors: EntrySet| {
+            let mut past = self.entries.create_empty_frontier();
+            for range in successors.ranges() {
+                range
+                    .rev()
+                    .for_each(|entry| self.causality.extend_closure(self.entries, &mut past, entry, |_| {}));
+            }
+            EntrySet::from_frontier(self.entries, &past)
+        };
+        let past = collect_past(std::iter::once(entry..entry + 1).collect());
+        past.difference(&collect_past(past.intersection(&self.written_off)))
     }
 }
 

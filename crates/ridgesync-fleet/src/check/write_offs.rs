@@ -6,6 +6,7 @@ use ridgesync_core::Dot;
 use super::authorship::Authorship;
 use super::causality::Causality;
 use super::entries::{Entries, Frontier};
+use super::entry_set::EntrySet;
 
 /// Moves the operations of written-off transactions to `written_off_operations`. The entries remain in
 /// happens-before, like repairs.
@@ -30,6 +31,14 @@ pub(super) fn collect_past(
         causality.extend_closure(entries, &mut past, entry, |_| {});
     }
     Some((since, past))
+}
+
+/// All entries that any archive has written off.
+pub(super) fn collect_entries(authorships: &[Authorship], entries: &Entries) -> EntrySet {
+    list_write_offs(authorships)
+        .filter_map(|(_, dot)| entries.find(dot))
+        .map(|entry| entry..entry + 1)
+        .collect()
 }
 
 fn list_write_offs<'a>(authorships: &'a [Authorship]) -> impl Iterator<Item = (f64, Dot)> + 'a {

@@ -223,3 +223,48 @@ fn an_archive_passes_on_the_past_of_a_written_off_entry_only_after_showing_it() 
         assert_eq!(script.count_undelivered(), expected, "is_shown {is_shown}");
     }
 }
+
+#[test]
+fn a_write_off_excuses_no_predecessor_of_an_entry_that_does_not_follow_it() {
+    // `None` omits the successor of the written-off entry. It is otherwise shown before, with or after a's second write.
+    for successor_shown_at in [None, Some(7.0), Some(8.0), Some(9.0)] {
+        let writes = [(1, "a", "y"), (3, "b", "z"), (4, "b", "z"), (5, "a", "x")];
+        let mut script = Script::new(&writes.map(|(at, device, board)| build_write(at, device, &[board])));
+        script.scenario.devices[C].archive = true;
+        let predecessor = script.commit(0);
+        script.show(B, 2.0, &[predecessor]);
+        let [written_off, successor, unrelated] = [1, 2, 3].map(|event| script.commit(event));
+        script.recorders[C]
+            .record_write_off(6.0, &MissingTransactions { first: written_off, last: written_off });
+        for at in [7.0, 8.0, 9.0] {
+            let dots =
+                [(at == 8.0).then_some(unrelated), (successor_shown_at == Some(at)).then_some(successor)];
+            script.show(C, at, &dots.into_iter().flatten().collect::<Vec<_>>());
+        }
+        assert_eq!(script.count_undelivered(), 1, "successor_shown_at {successor_shown_at:?}");
+    }
+}
+
+/// Each of b's writes follows a write of the archive a, which b need not pass on to the archive c.
+#[test]
+fn a_delivered_successor_of_a_written_off_entry_is_due_without_that_entrys_past() {
+    for (is_written_off, is_delivered, expected) in [(true, true, 1), (true, false, 0), (false, true, 0)] {
+        let mut events =
+            vec![build_write(1, "a", &["y"]), build_write(3, "b", &["z"]), build_write(4, "b", &["z"])];
+        events.extend(is_delivered.then(|| build_wifi_meeting(10, ["b", "c"])));
+        let mut script = Script::new(&events);
+        script.scenario.devices[A].archive = true;
+        script.scenario.devices[C].archive = true;
+        let predecessor = script.commit(0);
+        script.show(B, 2.0, &[predecessor]);
+        let [first, _] = [1, 2].map(|event| script.commit(event));
+        if is_written_off {
+            script.recorders[C].record_write_off(5.0, &MissingTransactions { first, last: first });
+        }
+        assert_eq!(
+            script.count_undelivered(),
+            expected,
+            "is_written_off {is_written_off}, is_delivered {is_delivered}"
+        );
+    }
+}
