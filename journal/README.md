@@ -242,6 +242,7 @@ Each has a file of its own.
 - [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
+- [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
 - [A rebuilt archive forgot the fleet](bugs/0.7/rebuilt-archive-forgets-fleet.md)
 - [A recovery evicted the alerts of the tablet's own boards](bugs/0.7/recovery-evicts-alert-of-joining-board.md)

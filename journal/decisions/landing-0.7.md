@@ -29,6 +29,8 @@ These had no independent test: the answers of queries and the command line, the 
 | `clients_work_with_release_0_4`, `import_doubles_counter_of_0_5` | Two new counts of the status had no default. The first case also required that writes ignore unknown query keys, which is now a bug. |
 | `export_then_import_is_exact` | Derived board ids did not keep the order of equally named boards. It passes since they were undone. |
 | Audit `archive-lists-new-board` | A late name announced the board as replaced a second time. |
+| `deallocated_pages_block_checkpoint`, in 2 of 20 runs, and 6 of 24 on an idle machine | Its set-up made three commits to deallocate pages, and 0.6.0 had no holes after those in 7 of 24 runs either. They probably fitted in the log's file. It now commits until the holes exist: 60 of 60 runs pass, and 20 of 20 fail on 0.6.0. |
+| `eviction_takes_relayed_threads_first_and_unacknowledged_ones_last` | The reserve of 256 sent or acknowledged alerts also holds above the limit of records. The test now checks both sides of it. |
 | Simulator, `--relays-only --retries 5`, seed 69 | [The checker](../bugs/0.7/checker-credits-past-of-written-off-entries.md), once more bytes had changed which meetings were complete. |
 
 ## Tests that became weaker
@@ -36,7 +38,8 @@ These had no independent test: the answers of queries and the command line, the 
 - `safety/slow_retry_counts_after_file_sync` accepts that the first reply after a restore is refused. Its final condition is unchanged.
 - `model/board_mirrors.rs` compares no board with its state before a rebuild if any slot is due. It should skip only the boards of those slots.
 - The random meetings with alerts excuse evictions, so they found neither fault of the new order of eviction.
-- `answers/withdrawal_after_restore_omits_member` was rewritten by its fixer, and has had no independent check.
+- The simulator's delivery check after a write-off. A second independent check, by reading, found that it still misses two histories which that of 0.6.0 reported. One is a1, a written-off b1 and a2, where a device shows a2
+  without a1: `collect_ordered_past` needs the entry's own chain. The other is a stalled successor of a written-off entry that another tablet has delivered to one that does not relay: `accept_own_transactions` knows no write-off.
 
 ## Left
 

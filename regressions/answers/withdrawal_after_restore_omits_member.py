@@ -7,7 +7,7 @@ import shutil
 
 from support.api import find_items
 from support.case import IS_CONTROL, check_condition
-from support.fleet import Fleet
+from support.fleet import ApiError, Fleet
 from support.meetings import complete_join, complete_meeting, sync_through
 from support.operations import build_create, build_set
 
@@ -25,6 +25,7 @@ shutil.copytree(fleet_path, fleet_path + ".backup")
 fleet.run_command("grant", "nurse", "medical", "--data-dir", archive.directory)
 sync_through(archive, *tablets)
 complete_join(nurse, archive, board)
+complete_join(other, archive, board)
 archive.restore_backup(backup_path)
 shutil.rmtree(fleet_path)
 shutil.copytree(fleet_path + ".backup", fleet_path)
@@ -38,10 +39,18 @@ sync_through(archive, *tablets)
 items, expected = find_items(nurse, board), medic.read_items(board)
 members = archive.send_request("GET", "/v1/access-groups")["access_groups"][0]["members"]
 is_listed = nurse.get_status()["device"] in members
+assert is_listed or not IS_CONTROL, members
+if not is_listed:
+    try:
+        nurse.commit_operations(build_set(board, "patient", ward="4"))
+        check_condition(False, "the omitted device has accepted a write")
+    except ApiError as error:
+        assert error.code == "board_forbidden", error
 
 fleet.run_command("grant", "nurse", "medical", "--data-dir", archive.directory)
 sync_through(archive, *tablets)
 later_items = find_items(nurse, board)
+check_condition(find_items(other, board) == "board_forbidden", "the withdrawn device reads the board")
 check_condition(
     items == (expected if is_listed else "board_forbidden") and later_items == expected,
     f"the device reads {items!a} while is_listed is {is_listed}, and {later_items!a} after a repeated grant",

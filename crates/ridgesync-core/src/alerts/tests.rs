@@ -89,7 +89,9 @@ fn eviction_takes_relayed_threads_first_and_unacknowledged_ones_last() {
             "thread_count {thread_count}"
         );
     }
-    assert_eq!(log.list_excess(Capacity { thread_count: 99, record_count: 5 }, &holder), expected[..5]);
+    assert_eq!(log.list_excess(Capacity { thread_count: 15, record_count: 5 }, &holder), expected[..5]);
+    // A sixteenth of `thread_count` is kept for the acknowledged thread.
+    assert_eq!(log.list_excess(Capacity { thread_count: 16, record_count: 5 }, &holder), expected[..4]);
 }
 
 #[test]
