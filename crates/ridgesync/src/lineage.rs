@@ -3,62 +3,36 @@
 //! Each start creates an empty marker file anew, and writes the value with that marker's inode number and change time to the
 //! file `lineage`. A copy of the marker has others, and so has a later marker that a restore leaves in place. A directory that
 //! is moved keeps its marker, but gets a change time after its modification time.
-//!
-//! There are two such pairs of files. One that is missing or damaged says nothing, so the other decides.
 
 use std::fs;
 use std::io::{self, Write};
 use std::path::Path;
 
-use ridgesync_core::varint::Reader;
-
 use crate::files::open_private_file;
-use crate::storage::{read_checksummed, write_checksummed};
 
-const FILE_NAMES: [&str; 2] = ["lineage", "lineage-copy"];
+const FILE_NAME: &str = "lineage";
 const MARKER_EXTENSION: &str = "marker";
-
-/// What an intact file and its marker prove.
-#[derive(Clone, Copy, PartialEq)]
-enum Evidence {
-    /// The last start has written both, with this lineage.
-    Restarted(u64),
-    /// One of them has been copied or moved since.
-    Replaced,
-}
 
 /// The lineage of the last start in `data_directory`, or a new one if its files may have been replaced since. Call it
 /// before any file is created there, which would hide a move.
 pub(crate) fn renew_lineage(data_directory: &Path) -> u64 {
-    let paths = FILE_NAMES.map(|name| data_directory.join(name));
-    let evidence = Vec::from_iter(paths.iter().filter_map(|path| read_evidence(path)));
-    let lineage = match evidence[..] {
-        [first @ Evidence::Restarted(lineage), ..] if evidence.iter().all(|other| *other == first) => lineage,
-        _ => {
-            // After a kill between the writes below, no pair may vouch for the lineage that has ended.
-            paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
-            rand::random()
-        }
-    };
-    for path in &paths {
-        // The next start draws a new value if this fails or is lost, so it needs no sync.
-        if let Err(error) = write_lineage(path, lineage) {
-            tracing::debug!(%error, path = %path.display(), "cannot write the lineage");
-        }
+    let path = data_directory.join(FILE_NAME);
+    let lineage = read_lineage(&path).unwrap_or_else(rand::random);
+    // The next start draws a new value if this fails or is lost, so it needs no sync.
+    if let Err(error) = write_lineage(&path, lineage) {
+        tracing::debug!(%error, path = %path.display(), "cannot write the lineage");
     }
     lineage
 }
 
-/// `None` if `path` or its marker is missing or damaged.
-fn read_evidence(path: &Path) -> Option<Evidence> {
-    let bytes = fs::read(path).ok()?;
-    // Release 0.6 wrote the text without a checksum.
-    let text = read_checksummed(&mut Reader::new(&bytes)).unwrap_or(&bytes);
-    let (lineage, identity) = str::from_utf8(text).ok()?.split_once(' ')?;
-    let lineage = lineage.parse().ok()?;
+fn read_lineage(path: &Path) -> Option<u64> {
+    let text = fs::read_to_string(path).ok()?;
+    let (lineage, identity) = text.split_once(' ')?;
     let is_same_marker = read_identity(&path.with_added_extension(MARKER_EXTENSION)).ok()? == identity;
-    let is_in_place = is_same_marker && is_in_moved_directory(path).is_ok_and(|is_moved| !is_moved);
-    Some(if is_in_place { Evidence::Restarted(lineage) } else { Evidence::Replaced })
+    lineage
+        .parse()
+        .ok()
+        .filter(|_| is_same_marker && is_in_moved_directory(path).is_ok_and(|is_moved| !is_moved))
 }
 
 /// Whether the last change of a directory above `path` can be a move, and follows the last write of `path`.
@@ -80,12 +54,10 @@ fn is_in_moved_directory(_: &Path) -> io::Result<bool> {
 
 fn write_lineage(path: &Path, lineage: u64) -> io::Result<()> {
     let marker_path = path.with_added_extension(MARKER_EXTENSION);
-    let _ = fs::remove_file(path);
     let _ = fs::remove_file(&marker_path);
+    let _ = fs::remove_file(path);
     open_private_file(&marker_path)?;
-    let mut bytes = Vec::new();
-    write_checksummed(&mut bytes, format!("{lineage} {}", read_identity(&marker_path)?).as_bytes());
-    open_private_file(path)?.write_all(&bytes)
+    open_private_file(path)?.write_all(format!("{lineage} {}", read_identity(&marker_path)?).as_bytes())
 }
 
 #[cfg(unix)]
@@ -108,7 +80,7 @@ mod tests {
     #[test]
     fn a_restart_keeps_the_lineage_and_a_restore_ends_it() {
         let [directory, backup] = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let [path, backup_path] = [&directory, &backup].map(|other| other.path().join(FILE_NAMES[0]));
+        let [path, backup_path] = [&directory, &backup].map(|other| other.path().join(FILE_NAME));
         let first = renew_lineage(directory.path());
         fs::copy(&path, &backup_path).unwrap();
         fs::write(backup_path.with_added_extension(MARKER_EXTENSION), "").unwrap();
@@ -118,33 +90,6 @@ mod tests {
         fs::copy(&backup_path, &path).unwrap();
         assert_ne!(renew_lineage(directory.path()), first);
         assert_ne!(renew_lineage(backup.path()), first);
-    }
-
-    #[test]
-    fn one_missing_or_damaged_file_keeps_the_lineage() {
-        let directory = tempfile::tempdir().unwrap();
-        let first = renew_lineage(directory.path());
-        for path in FILE_NAMES.map(|name| directory.path().join(name)) {
-            for removed_path in [&path, &path.with_added_extension(MARKER_EXTENSION)] {
-                fs::remove_file(removed_path).unwrap();
-                assert_eq!(renew_lineage(directory.path()), first, "{removed_path:?}");
-            }
-            for bit_index in 0..8 * 32 {
-                let mut bytes = fs::read(&path).unwrap();
-                bytes[bit_index / 8] ^= 1 << (bit_index % 8);
-                fs::write(&path, bytes).unwrap();
-                assert_eq!(renew_lineage(directory.path()), first, "{path:?}, bit_index {bit_index}");
-            }
-        }
-    }
-
-    #[test]
-    fn a_file_of_release_0_6_keeps_the_lineage() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, marker_path] = ["lineage", "lineage.marker"].map(|name| directory.path().join(name));
-        fs::write(&marker_path, "").unwrap();
-        fs::write(path, format!("7 {}", read_identity(&marker_path).unwrap())).unwrap();
-        assert_eq!(renew_lineage(directory.path()), 7);
     }
 
     #[test]

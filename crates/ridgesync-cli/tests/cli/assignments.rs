@@ -32,11 +32,16 @@ fn list_boards(device: &Device) -> String {
     Vec::from_iter(names).join(" ")
 }
 
-/// The timeout only keeps a failing test from hanging.
 #[track_caller]
 fn wait_for_boards(device: &Device, expected: &str) {
+    wait_until_listed(device, expected, |boards| boards == expected);
+}
+
+/// The timeout only keeps a failing test from hanging.
+#[track_caller]
+fn wait_until_listed(device: &Device, expected: &str, is_expected: impl Fn(&str) -> bool) {
     let start = Instant::now();
-    while list_boards(device) != expected {
+    while !is_expected(&list_boards(device)) {
         assert!(
             start.elapsed() < Duration::from_secs(120),
             "expected {expected}, found {}",
@@ -65,6 +70,11 @@ fn one_sync_moves_a_tablet_to_its_new_boards_and_loses_no_edit() {
     hq.run(&["assignment", "add", "Crew", "A"]);
     for _ in 0..4 {
         [&hq, &tablet].into_iter().for_each(|peer| drop(relay.sync_with(peer)));
+        // A listener applies an assignment up to 100 ms after its meeting, which can be longer than three round trips.
+        let assigned = tablet.run_json(&["assignment", "list"])["assignments"][0]["boards"].clone();
+        if assigned.as_array().unwrap().len() == 2 {
+            wait_until_listed(&tablet, "A", |boards| boards.contains('A'));
+        }
     }
     tablet.sync_with(&relay);
     assert_eq!(list_boards(&tablet), "A B C Crew");
