@@ -1,6 +1,6 @@
 # Landing the first fixes of 0.7.0
 
-> Each group of fixes had an independent test on real nodes before it landed. Ten faults came from the fixes themselves, and one fix was undone.
+> Each group of fixes had an independent test on real nodes before it landed. Eleven faults came from the fixes themselves, and two fixes were undone.
 
 ## Problem
 
@@ -17,7 +17,7 @@ The work after 0.6.0 had never passed CI, and had no migration from that release
 | The fixes of versions, clocks and alerts | 4 | 3 |
 | The fixes of bundles, attachments, grants and notices | 7 | 3 |
 
-No test of the migration, the dots of versions, the stamps or the recoveries found a fault. [Derived board ids](../bugs/0.7/retried-board-creation.md) caused three, and were undone.
+No independent test of the migration, the dots of versions, the stamps or the recoveries found a fault. [Derived board ids](../bugs/0.7/retried-board-creation.md) caused three, and were undone.
 These had no independent test: the answers of queries and the command line, the console, the last rule for the order of alerts, and the rule for a member's keys.
 
 ## Failures of CI before the landing
@@ -31,6 +31,8 @@ These had no independent test: the answers of queries and the command line, the 
 | Audit `archive-lists-new-board` | A late name announced the board as replaced a second time. |
 | `deallocated_pages_block_checkpoint`, in 2 of 20 runs, and 6 of 24 on an idle machine | Its set-up made three commits to deallocate pages, and 0.6.0 had no holes after those in 7 of 24 runs either. They probably fitted in the log's file. It now commits until the holes exist: 60 of 60 runs pass, and 20 of 20 fail on 0.6.0. |
 | `eviction_takes_relayed_threads_first_and_unacknowledged_ones_last` | The reserve of 256 sent or acknowledged alerts also holds above the limit of records. The test now checks both sides of it. |
+| `one_missing_or_damaged_file_keeps_the_lineage`, in about 3% of runs | A fault in [the second copy of the lineage](../bugs/0.7/recovery-forgets-lineage.md), which was undone. |
+| `one_sync_moves_a_tablet_to_its_new_boards_and_loses_no_edit`, in 1 of 24 runs | By reading, its round trips can all end within the 100 ms after which a listener applies an assignment. It now waits for that, and passed 72 of 72 runs. |
 | Simulator, `--relays-only --retries 5`, seed 69 | [The checker](../bugs/0.7/checker-credits-past-of-written-off-entries.md), once more bytes had changed which meetings were complete. |
 
 ## Tests that became weaker
