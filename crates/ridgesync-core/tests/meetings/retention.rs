@@ -122,3 +122,24 @@ fn an_archive_sends_snapshots_in_place_of_longer_aged_history() {
     assert_eq!(fleet.hash_board(CREW, 'A'), fleet.hash_board(ARCHIVE, 'A'));
     assert_eq!(count_stored(&fleet, CREW, &edits), 0);
 }
+
+/// The request of a tablet without an active board has an empty scope, whose snapshots are shorter than any entries.
+#[test]
+fn a_first_join_gets_long_unarchived_heads_from_an_archive_with_aged_history() {
+    let (mut fleet, _) = create_fleet();
+    let board = fleet.boards[&'A'];
+    for _ in 0..30 {
+        let fields = fleet.describe_large_item('A', "", 1, 1_000)["fields"].clone();
+        fleet.commit(ARCHIVE, json!([{"op": "set", "board": board, "item": "supply", "fields": fields}]));
+    }
+    // The snapshot arrives, and the entries up to its heads do not.
+    let joiner = fleet.add_device("A");
+    assert!(!fleet.meet_briefly(joiner, ARCHIVE, 2_000));
+    assert!(fleet.hash_board(joiner, 'A').is_none());
+    let draw = fleet.add(CREW, "A");
+    fleet.copy_entry(draw, CREW, ARCHIVE);
+    (0..10).for_each(|_| fleet.pass_day());
+
+    fleet.run_meeting(joiner, ARCHIVE, false);
+    assert_eq!(fleet.hash_board(joiner, 'A').unwrap(), fleet.hash_board(ARCHIVE, 'A').unwrap());
+}

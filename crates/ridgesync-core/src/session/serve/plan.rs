@@ -150,11 +150,14 @@ impl<'a> Plan<'a> {
 
     /// Whether this archive's snapshots of the scope are shorter than `selection`, which starts before the retention
     /// period. One state transfer has only the changed slots, so it is never longer than they are.
+    ///
+    /// It is false after [`Plan::omit_aged_history`], so a response is planned at most twice.
     pub fn are_snapshots_shorter(&self, selection: &Selection, may_transfer: bool) -> bool {
         let state = self.inputs.state;
         if !state.role().is_archive()
             || self.active.is_none_or(|active| active.min_transfer_count.is_none())
-            || state.find_aged_cut(self.inputs.now.wall_s).is_subset(&self.base)
+            || self.scope.is_empty()
+            || state.find_aged_cut(self.inputs.now.wall_s).is_subset(&self.base.union(&self.omitted_cut))
         {
             return false;
         }
