@@ -3,7 +3,7 @@
 import { getJson, requestJson } from "./api.js";
 import { createCheckbox, createChecklist } from "./controls.js";
 import { labelBoards, listBoards, loadBoards } from "./directory.js";
-import { createParagraph, formatError } from "./dom.js";
+import { createElement, createParagraph, formatError } from "./dom.js";
 import { isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 import { getStatus } from "./status.js";
@@ -17,27 +17,28 @@ export function openAssignmentForm(board) {
   const follows = createCheckbox("This tablet follows it");
   const findChoices = async (/** @type {string} */ search) =>
     labelBoards((await listBoards({ search })).filter(({ id, closed }) => id !== board.id && !closed));
-  const picker = createChecklist("Search: Board", findChoices, "No other board matches.");
-  follows.element.hidden = picker.element.hidden = true;
+  const pickerContainer = createElement("div", {});
+  follows.element.hidden = true;
 
   const loadAssignment = async () => {
     /** @type {{assignments: {boards: string[], is_followed: boolean}[]}} */
     const { assignments } = await getJson("v1/assignments", { board: board.id });
     const assignment = assignments.at(0) ?? { boards: [], is_followed: false };
     const known = await loadBoards(assignment.boards);
+    // A checklist that was created earlier would list the assigned boards as unchecked until its next search ends.
+    const picker = createChecklist("Search: Board", findChoices, "No other board matches.");
     for (const choice of labelBoards([...known.values()])) picker.chosen.set(choice.value, choice);
-    picker.reload();
+    pickerContainer.append(picker.element);
     follows.input.checked = assignment.is_followed;
     follows.element.hidden = Boolean(getStatus()?.is_archive);
-    picker.element.hidden = false;
     hint.textContent = `Each tablet that follows ${name} joins the checked boards, and leaves those that you uncheck, at its next sync.`;
-    return assignment;
+    return { shown: assignment, picker };
   };
   const loading = loadAssignment();
   loading.catch((error) => Object.assign(hint, { textContent: formatError(error) }));
 
-  openWriteForm(`Assignment of ${name}`, [hint, follows.element, picker.element], "Save", async (form) => {
-    const shown = await loading;
+  openWriteForm(`Assignment of ${name}`, [hint, follows.element, pickerContainer], "Save", async (form) => {
+    const { shown, picker } = await loading;
     // This request is idempotent, so it needs no `request_id`.
     if (follows.input.checked !== shown.is_followed) {
       await requestJson("PATCH", "v1/assignments", { [follows.input.checked ? "follow" : "unfollow"]: [board.id] });

@@ -29,3 +29,25 @@ test("dispatch changes an assignment, and a tablet that follows it gets its boar
   assertClean();
   follower.assertClean();
 });
+
+test("the form never lists an assigned board as unchecked", async (context) => {
+  const [hq] = await startDevices(context, "hq");
+  const [crew, assigned] = await Promise.all(["Crew 12", "Division A"].map((name) => hq.createBoard(name)));
+  await hq.request("PATCH", `/v1/boards/${crew}/assignment`, { add: [assigned] });
+  const { page, assertClean } = await openBoard(context, hq, "Crew 12");
+  const checkedStates = await page.evaluateHandle(() => {
+    /** @type {Set<boolean | undefined>} */
+    const states = new Set();
+    new MutationObserver(() => {
+      for (const label of document.querySelectorAll("dialog label"))
+        if (label.textContent.includes("Division A")) states.add(label.querySelector("input")?.checked);
+    }).observe(document.body, { childList: true, subtree: true });
+    return states;
+  });
+  // The assignment arrives after the result of any search that the form starts with.
+  await page.route("**/v1/assignments?*", (route) => setTimeout(() => route.continue(), 500));
+  await tapButton(page, "Assignment");
+  await page.getByRole("checkbox", { name: "Division A", checked: true }).waitFor();
+  assert.deepEqual(await checkedStates.evaluate((states) => [...states]), [true]);
+  assertClean();
+});
