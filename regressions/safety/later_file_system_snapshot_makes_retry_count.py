@@ -1,5 +1,5 @@
-"""Expected: if the file system returns to a first commit after a backup has repeated it, one commit counts (A5, G7).
-Limit: it can be either, since the inodes and times equal those of a restart after a retry from a slow clock.
+"""Expected: if the file system returns to a first commit after a backup has repeated it, that commit counts (A5, G7).
+In 0.6.0 the inodes and times equal those of a restart after a retry from a slow clock, so the retry counts.
 """
 
 import os
@@ -21,4 +21,4 @@ def return_directory(directory):
         shutil.copytree(directory + ".later", directory)
 
 
-check_returned_directory(replace_directory, return_directory, ("done",) if IS_CONTROL else ("done", "started"))
+check_returned_directory(replace_directory, return_directory)

@@ -12,14 +12,17 @@ from support.restored_tablet import RestoredTablet, read_status_and_count
 def check_returned_directory(
     replace_directory: Callable[[str, str], None],
     return_directory: Callable[[str], None],
-    expected_statuses: tuple[str, ...] = ("done",),
+    is_restored_first: bool = False,
 ) -> None:
-    """Checks that one commit counts. The status is `done` if that is the first one.
+    """Checks that the first commit counts, so that the status is `done`.
 
-    Both functions get the data directory, and the first also a backup.
+    Both functions get the data directory, and the first also a backup. With `is_restored_first`, that directory has
+    itself come from a restore.
     """
     scenario = RestoredTablet()
     tablet, board = scenario.tablet, scenario.boards[0]
+    if is_restored_first:
+        tablet.restore_backup(tablet.create_backup())
     tablet.commit_operations(build_supply(board))
     complete_meeting(tablet, scenario.archive)
     request = [build_draw(board, 3), build_set(board, "task", status="started")]
@@ -37,4 +40,4 @@ def check_returned_directory(
     return_directory(tablet.directory)
     tablet.start()
     status, count = read_status_and_count(scenario)
-    check_condition(status in expected_statuses and count == 37, f"the status is {status!r} and the count {count}")
+    check_condition((status, count) == ("done", 37), f"the status is {status!r} and the count {count}")

@@ -4,7 +4,7 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 #[cfg(unix)]
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::{Error, Result};
 
@@ -16,6 +16,23 @@ pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
     #[cfg(unix)]
     builder.mode(0o700);
     builder.recursive(true).create(path)
+}
+
+/// The directory for `purpose` of the user who owns `owned_path`, in a file system in memory. No restore of a disk changes it.
+pub(crate) fn open_memory_directory(purpose: &str, owned_path: &Path) -> Option<PathBuf> {
+    let parent = Some(Path::new("/dev/shm")).filter(|path| path.is_dir())?;
+    let path = parent.join(format!("ridgesync-{purpose}-{}", find_owner(owned_path)?));
+    create_private_directory(&path).ok().map(|()| path)
+}
+
+#[cfg(unix)]
+fn find_owner(path: &Path) -> Option<u32> {
+    Some(fs::metadata(path).ok()?.uid())
+}
+
+#[cfg(not(unix))]
+fn find_owner(_: &Path) -> Option<u32> {
+    None
 }
 
 /// Succeeds if `path` is missing or empty. `noun` names it in the error.

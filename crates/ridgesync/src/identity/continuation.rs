@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use crate::files::{create_private_directory, open_private_file};
+use crate::files::{open_memory_directory, open_private_file};
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -17,9 +17,7 @@ pub(super) struct TokenDirectory(PathBuf);
 impl TokenDirectory {
     /// Also removes the expired tokens.
     pub fn open(fleet_directory: &Path) -> Option<Self> {
-        let parent = Some(Path::new("/dev/shm")).filter(|path| path.is_dir())?;
-        let path = parent.join(format!("ridgesync-enrollment-{}", find_owner(fleet_directory)?));
-        create_private_directory(&path).ok()?;
+        let path = open_memory_directory("enrollment", fleet_directory)?;
         for entry in fs::read_dir(&path).ok()?.flatten().filter(|entry| !is_recent(&entry.path())) {
             let _ = fs::remove_file(entry.path());
         }
@@ -44,16 +42,6 @@ impl TokenDirectory {
 fn is_recent(path: &Path) -> bool {
     let time = fs::metadata(path).and_then(|metadata| metadata.modified());
     time.is_ok_and(|time| time.elapsed().is_ok_and(|age| age < TOKEN_LIFETIME))
-}
-
-#[cfg(unix)]
-fn find_owner(path: &Path) -> Option<u32> {
-    Some(std::os::unix::fs::MetadataExt::uid(&fs::metadata(path).ok()?))
-}
-
-#[cfg(not(unix))]
-fn find_owner(_: &Path) -> Option<u32> {
-    None
 }
 
 #[cfg(test)]

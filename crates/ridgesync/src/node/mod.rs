@@ -114,7 +114,7 @@ impl Node {
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
             tuning: crate::session::create_tuning(info.is_archive),
-            lineage: crate::lineage::renew_lineage(&config.data_directory),
+            lineage: crate::lineage::renew_lineage(&config.data_directory, &info),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
