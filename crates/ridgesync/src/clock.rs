@@ -1,11 +1,13 @@
 //! The time that the node gives the protocol.
 
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
+use boot_time::Instant;
 use ridgesync_core::Time;
 
-/// The system's clocks, with an adjustable offset on the wall clock.
+/// The system's clocks, with an adjustable offset on the wall clock. The monotonic one includes a suspend, which that of
+/// `std` omits, so the protocol's timeouts expire at the first call after it.
 #[derive(Debug)]
 pub(crate) struct Clock {
     start: Instant,

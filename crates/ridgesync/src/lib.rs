@@ -29,6 +29,7 @@ mod schemas;
 mod session;
 mod status;
 mod storage;
+mod supervisor;
 pub mod text;
 mod writer;
 

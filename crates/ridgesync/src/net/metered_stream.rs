@@ -5,8 +5,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use boot_time::Instant;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
@@ -36,7 +37,7 @@ impl ByteCounts {
         self.read_count.load(Ordering::Relaxed)
     }
 
-    /// The time since the last read.
+    /// The time since the last read, including any suspend of the system.
     pub(crate) fn measure_silence(&self) -> Duration {
         self.last_read_at.lock().map_or(Duration::ZERO, |read_at| read_at.elapsed())
     }

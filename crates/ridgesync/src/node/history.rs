@@ -121,12 +121,12 @@ pub(super) async fn keep_index_current(network: Arc<Network>, index: Arc<History
             let add_segment = move || index.add_segment(&published.view, &published.reader);
             match network.host.tasks.spawn_blocking(add_segment).await {
                 Ok(Ok(true)) => continue,
-                Ok(Ok(false)) => indexed_cursor = cursor,
+                // After a panic, queries scan the log until a later view is indexed.
+                Ok(Ok(false)) | Err(_) => indexed_cursor = cursor,
                 Ok(Err(error)) => {
                     tracing::warn!(%error, "cannot index the history; queries scan the log meanwhile");
                     writer.report_read_error(&error, generation);
                 }
-                Err(_) => return,
             }
         } else {
             drop(published);

@@ -11,6 +11,7 @@ use tokio::time::timeout;
 use super::Network;
 use crate::net::{BoundedListener, ConnectionLimits, Listener};
 use crate::session::RedialRequest;
+use crate::supervisor::catch_panic;
 use crate::{SessionKind, SyncOptions};
 
 pub(super) async fn accept_connections(network: Arc<Network>, mut listener: Listener, relay: bool) {
@@ -20,10 +21,13 @@ pub(super) async fn accept_connections(network: Arc<Network>, mut listener: List
     let session_limit = Arc::new(Mutex::new(limits.session_count));
     loop {
         let (socket, address) = listener.accept(|| registry.count_rejection()).await;
+        #[cfg(test)]
+        crate::supervisor::faults::pass_fault_point("accept");
         if registry.count_sessions() >= limits.session_count {
             registry.count_rejection();
         } else {
             let handshake = start_session(network.clone(), (socket, address), relay, session_limit.clone());
+            let handshake = async { _ = catch_panic(handshake).await };
             listener.track_authentication(network.spawn_task(network.shutdown.clone(), handshake));
         }
     }
@@ -37,6 +41,8 @@ async fn start_session(
     relay: bool,
     session_limit: Arc<Mutex<usize>>,
 ) {
+    #[cfg(test)]
+    crate::supervisor::faults::pass_fault_point("handshake");
     let start = Instant::now();
     match network.endpoint.accept(socket, address).await {
         Ok(mut connection) if connection.is_redial => {

@@ -48,6 +48,7 @@ use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
 use crate::restricted::{BoardAccess, WriteGuard};
 use crate::session::SessionHost;
 use crate::storage::DirectoryLock;
+use crate::supervisor::Supervisor;
 use crate::writer::Writer;
 use crate::{
     CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, Result, SessionStatus,
@@ -86,6 +87,7 @@ struct Network {
     /// Signals each call of [`Node::notify_network_changed`].
     changes: tokio::sync::watch::Sender<()>,
     shutdown: CancellationToken,
+    supervisor: Supervisor,
     runtime: Handle,
 }
 
@@ -132,6 +134,7 @@ impl Node {
             endpoint,
             changes: Default::default(),
             shutdown: shutdown.clone(),
+            supervisor: Supervisor::new(shutdown.clone()),
             runtime: Handle::current(),
         });
 
@@ -163,8 +166,13 @@ impl Node {
         );
         network.spawn_task(shutdown.clone(), assignments.clone().follow_views());
         let published_states = network.host.writer.publisher.watch_states();
-        let query_dispatcher =
-            query::Dispatcher::new(published_states, access.clone(), Handle::current(), shutdown.clone());
+        let query_dispatcher = query::Dispatcher::new(
+            published_states,
+            access.clone(),
+            Handle::current(),
+            shutdown.clone(),
+            network.supervisor.clone(),
+        );
         let node = Self(Arc::new(NodeState {
             info,
             signer,
@@ -195,7 +203,7 @@ impl Node {
         self.host().tasks.wait().await;
         // After the first call, another node may have locked the directory.
         self.0.final_link_save.call_once(|| self.host().links.save());
-        self.writer().stop().await
+        self.writer().stop().await.and(self.0.network.supervisor.check_tasks())
     }
 
     /// Waits until shutdown has begun: by [`Node::shutdown`], or because a damaged store cannot be rebuilt.
@@ -547,13 +555,12 @@ impl Node {
 }
 
 impl Network {
-    /// Runs `task` until `cancellation` is cancelled. Shutdown waits for it.
+    /// Runs `task` until `cancellation` is cancelled. Shutdown waits for it, and a panic in it stops the node.
     fn spawn_task(
         &self,
         cancellation: CancellationToken,
         task: impl Future<Output = ()> + Send + 'static,
     ) -> JoinHandle<()> {
-        let task = async move { _ = cancellation.run_until_cancelled(task).await };
-        self.host.tasks.spawn_on(task, &self.runtime)
+        self.host.tasks.spawn_on(self.supervisor.clone().run_task(cancellation, task), &self.runtime)
     }
 }

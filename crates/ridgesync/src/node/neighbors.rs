@@ -12,6 +12,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::Network;
 use crate::net::{Discovery, DiscoveryEvent, select_neighbors};
+use crate::supervisor::catch_panic;
 use crate::{SessionKind, SyncOptions};
 
 /// Records are not authenticated, so their number is bounded.
@@ -147,8 +148,14 @@ impl Neighbors {
                 let cancellation = network.shutdown.child_token();
                 let guard = cancellation.clone().drop_guard();
                 self.dials.spawn(async move {
-                    let dial = dial_neighbor(&network, device, addresses, &cancellation);
-                    (device, cancellation.run_until_cancelled(dial).await.unwrap_or(true))
+                    let dial = catch_panic(dial_neighbor(&network, device, addresses, &cancellation));
+                    (
+                        device,
+                        cancellation
+                            .run_until_cancelled(dial)
+                            .await
+                            .is_none_or(|result| result == Some(true)),
+                    )
                 });
                 Some(guard)
             });

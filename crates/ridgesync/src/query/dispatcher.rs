@@ -18,6 +18,7 @@ use super::selection::{Query, QueryResult};
 use crate::changes::PublishedState;
 use crate::config::get_core_count;
 use crate::restricted::BoardAccess;
+use crate::supervisor::Supervisor;
 use crate::{Error, Result};
 
 /// The most live queries of one node.
@@ -39,6 +40,7 @@ pub(crate) struct Dispatcher {
     task_start: Once,
     runtime: Handle,
     shutdown: CancellationToken,
+    supervisor: Supervisor,
 }
 
 /// What the dispatcher shares with the reader of one live query.
@@ -69,6 +71,7 @@ impl Dispatcher {
         access: Arc<BoardAccess>,
         runtime: Handle,
         shutdown: CancellationToken,
+        supervisor: Supervisor,
     ) -> Arc<Self> {
         Arc::new(Self {
             published_states: Mutex::new((published_states, 0)),
@@ -80,6 +83,7 @@ impl Dispatcher {
             task_start: Once::new(),
             runtime,
             shutdown,
+            supervisor,
         })
     }
 
@@ -103,7 +107,7 @@ impl Dispatcher {
         self.subscribers.lock().insert(id, subscriber.clone());
         self.task_start.call_once(|| {
             let task = self.clone().dispatch_views(self.published_states.lock().0.clone());
-            self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+            self.runtime.spawn(self.supervisor.clone().run_task(self.shutdown.clone(), task));
         });
         Ok((result, subscriber))
     }

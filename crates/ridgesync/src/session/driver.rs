@@ -17,6 +17,7 @@ use super::work_queue::Permit;
 use super::{SessionHandle, SessionHost};
 use crate::changes::PublishedState;
 use crate::net::Connection;
+use crate::supervisor::catch_panic;
 use crate::{Error, SessionKind, SyncOptions};
 
 /// How long a complete meeting may take to write its last frames.
@@ -47,30 +48,21 @@ const MAX_OVERLAP_DURATION: Duration = Duration::from_millis(200);
 /// Postponed input is processed after this much silence: more than a frame takes on a 20 kB/s link.
 const MAX_BATCH_GAP: Duration = Duration::from_millis(400);
 
+const PANIC_REASON: &str = "the session panicked";
+
+type Connections = (Connection, mpsc::Receiver<(Connection, RedialRequest)>);
+
+/// Unregisters the session also after a panic, since its dialer waits for that.
 pub(super) async fn run_session(
     host: Arc<SessionHost>,
-    (mut connection, redials): (Connection, mpsc::Receiver<(Connection, RedialRequest)>),
+    connections: Connections,
     handle: Arc<SessionHandle>,
 ) {
-    let (peer, address) = (&handle.peer.name, connection.address);
+    let (peer, address) = (&handle.peer.name, connections.0.address);
     tracing::debug!(peer, %address, kind = ?handle.kind, "session started");
-    let silence = watch::Sender::new(None);
-    let source = connection.redialer.take().map_or(ConnectionSource::Listener(redials, 0), |redialer| {
-        let dialer =
-            SilenceDialer::new(redialer, silence.subscribe(), handle.counts.clone(), host.clock.clone());
-        ConnectionSource::Dialer(Box::new(dialer))
-    });
-    let (input, output, mut pump) = build_transport(connection, source);
     let _session_guard = host.work_queue.register_session();
-    let end_reason = tokio::select! {
-        result = Driver::new(&host, &handle, (input, output), silence).run() => result.unwrap_or_else(|error| {
-            tracing::warn!(peer, %address, error, "session failed");
-            error
-        }),
-        () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
-        never = pump.run(&handle) => match never {},
-    };
-    let connection = pump.into_connection();
+    let (end_reason, connection) = catch_panic(drive_session(&host, connections, &handle)).await.unzip();
+    let end_reason = end_reason.unwrap_or_else(|| PANIC_REASON.to_owned());
     if end_reason == crate::net::OWN_REVOCATION_REASON {
         host.own_revocation.record_refusal();
     }
@@ -79,7 +71,36 @@ pub(super) async fn run_session(
     host.record_usage(&handle, true);
     host.registry.unregister(&handle, end_reason);
     // Not tracked: neither the meeting's report nor a shutdown waits for the peer to close.
-    tokio::spawn(connection.close_gracefully());
+    if let Some(connection) = connection {
+        tokio::spawn(connection.close_gracefully());
+    }
+}
+
+/// Returns why the session has ended, and its last connection.
+async fn drive_session(
+    host: &Arc<SessionHost>,
+    (mut connection, redials): Connections,
+    handle: &SessionHandle,
+) -> (String, Connection) {
+    #[cfg(test)]
+    crate::supervisor::faults::pass_fault_point("session");
+    let (peer, address) = (&handle.peer.name, connection.address);
+    let silence = watch::Sender::new(None);
+    let source = connection.redialer.take().map_or(ConnectionSource::Listener(redials, 0), |redialer| {
+        let dialer =
+            SilenceDialer::new(redialer, silence.subscribe(), handle.counts.clone(), host.clock.clone());
+        ConnectionSource::Dialer(Box::new(dialer))
+    });
+    let (input, output, mut pump) = build_transport(connection, source);
+    let end_reason = tokio::select! {
+        result = Driver::new(host, handle, (input, output), silence).run() => result.unwrap_or_else(|error| {
+            tracing::warn!(peer, %address, error, "session failed");
+            error
+        }),
+        () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
+        never = pump.run(handle) => match never {},
+    };
+    (end_reason, pump.into_connection())
 }
 
 /// Starts the steps, repairs and joins that wait for the rest of a response. A complete meeting can also end within one:
@@ -125,7 +146,7 @@ struct Driver<'a> {
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
     /// The bytes received when their count was last seen to grow, and that time.
-    last_received: (u64, Instant),
+    last_received: (u64, boot_time::Instant),
 }
 
 impl<'a> Driver<'a> {
@@ -154,7 +175,7 @@ impl<'a> Driver<'a> {
             last_poll_time: Instant::now(),
             skips_input: false,
             byte_count: 0,
-            last_received: (0, Instant::now()),
+            last_received: (0, boot_time::Instant::now()),
         }
     }
 
@@ -377,7 +398,7 @@ impl<'a> Driver<'a> {
         let received_count = self.handle.counts.get_read_count();
         let has_received = received_count > self.last_received.0 || !bytes.is_empty();
         if has_received {
-            self.last_received = (received_count, Instant::now());
+            self.last_received = (received_count, boot_time::Instant::now());
         }
         let silence_ms = self.handle.counts.measure_silence().as_millis() as u64;
         let arrival_ms = self.host.clock.now().monotonic_ms.saturating_sub(silence_ms);
@@ -387,7 +408,7 @@ impl<'a> Driver<'a> {
             drop(permit);
             (engine, outcome)
         });
-        let (mut engine, mut outcome) = task.await.ok_or("the session panicked")?;
+        let (mut engine, mut outcome) = task.await.ok_or(PANIC_REASON)?;
         self.ingest_alerts(&mut engine, &mut outcome).await?;
         Ok((engine, outcome))
     }
@@ -436,7 +457,7 @@ impl<'a> Driver<'a> {
         if received_at.elapsed() >= silence_timeout && self.handle.counts.get_read_count() == received_count {
             return Err(format!("nothing arrived for {silence_timeout:?}"));
         }
-        Ok(received_at + silence_timeout)
+        Ok(Instant::now() + silence_timeout.saturating_sub(received_at.elapsed()))
     }
 
     fn report_error(&self, error: &SessionError) -> String {
