@@ -6,7 +6,9 @@ settled, and `report` merges their output. Any release since 0.3.0 can be measur
 """
 
 import argparse
+import contextlib
 import json
+import os
 import statistics
 import subprocess
 import sys
@@ -20,7 +22,7 @@ Json = dict[str, Any]
 
 PEER_PORT = 7420
 API_PORT = 7421
-POLL_INTERVAL_S = 0.2
+POLL_INTERVAL_S = 0.5
 REQUEST_TIMEOUT_S = 120
 START_TIMEOUT_S = 400
 
@@ -62,7 +64,8 @@ def start_tablets(arguments: argparse.Namespace) -> None:
         for mate_index in range(index - index % crew_size, index):
             command += ["--peer", f"{get_tablet_address(mate_index)}:{PEER_PORT}"]
         with directory.with_suffix(".log").open("a") as log:
-            print(subprocess.Popen(command, stdout=log, stderr=log).pid, flush=True)
+            process_id = subprocess.Popen(command, stdout=log, stderr=log).pid
+        directory.with_suffix(".pid").write_text(f"{process_id}\n")
     deadline = time.monotonic() + START_TIMEOUT_S
     for directory in directories:
         while True:
@@ -93,31 +96,51 @@ def has_joined_boards(data_directory: Path) -> bool:
     return bool(call_api(data_directory, "GET", "status")["joining_board_count"] == 0)
 
 
+def read_process_usage(process_id: int) -> tuple[float, int]:
+    """The CPU seconds of the process, and the number of its threads that wait for the disk."""
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    disk_wait_count = 0
+    for path in Path(f"/proc/{process_id}/task").glob("*/stat"):
+        with contextlib.suppress(OSError):
+            disk_wait_count += path.read_text().rpartition(") ")[2].startswith("D")
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), disk_wait_count
+
+
 def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeout_s: float) -> Json:
-    """Adds `archives` as live peers, and waits until the node is current and joins no board."""
+    """Adds `archives` as live peers, and waits until the node is current and joins no board.
+
+    Each of the `samples` is [seconds, bytes sent, bytes received, CPU seconds, threads that wait for the disk].
+    """
+    process_id = int(directory.with_suffix(".pid").read_text())
+    initial_cpu_s = read_process_usage(process_id)[0]
+    time.sleep(max(0, start_s - time.time()))
     call_api(directory, "PATCH", "peers", {"add": [{"address": address} for address in archives]})
-    open_bytes: dict[str, int] = {}
-    closed_bytes, current_after_s = 0, None
-    while current_after_s is None and time.monotonic() < start_s + timeout_s:
+    open_counts: dict[str, tuple[int, int]] = {}
+    samples, sent_bytes, received_bytes, current_after_s = [], 0, 0, None
+    while current_after_s is None and time.time() < start_s + timeout_s:
         time.sleep(POLL_INTERVAL_S)
         sessions = [session for session in list_sessions(directory) if session["is_peer_archive"]]
-        counts = {
-            session["address"]: session["bytes_sent"] + session["bytes_received"] for session in sessions
-        }
-        closed_bytes += sum(count for address, count in open_bytes.items() if counts.get(address, 0) < count)
-        open_bytes = counts
+        for session in sessions:
+            counts, previous = (session["bytes_sent"], session["bytes_received"]), (0, 0)
+            if sum(open_counts.get(session["address"], previous)) <= sum(counts):
+                previous = open_counts.get(session["address"], previous)
+            sent_bytes += counts[0] - previous[0]
+            received_bytes += counts[1] - previous[1]
+            open_counts[session["address"]] = counts
+        elapsed_s, (cpu_s, disk_wait_count) = round(time.time() - start_s, 2), read_process_usage(process_id)
+        samples.append([elapsed_s, sent_bytes, received_bytes, round(cpu_s - initial_cpu_s, 2), disk_wait_count])
         if any(session["is_current"] for session in sessions) and has_joined_boards(directory):
-            current_after_s = time.monotonic() - start_s
-    byte_count = closed_bytes + sum(open_bytes.values())
-    return {"name": directory.name, "current_after_s": current_after_s, "bytes": byte_count}
+            current_after_s = elapsed_s
+    record = {"name": directory.name, "current_after_s": current_after_s}
+    return record | {"bytes": sent_bytes + received_bytes, "samples": samples}
 
 
 def measure_catch_ups(arguments: argparse.Namespace) -> None:
-    start_s = time.monotonic() - arguments.elapsed_s
+    start_s = arguments.start_time or time.time()
 
     def print_catch_up(directory: Path) -> None:
         record = measure_catch_up(directory, arguments.archives, start_s, arguments.timeout_s)
-        print(json.dumps(record) + "\n", end="", flush=True)
+        print(json.dumps(record, separators=(",", ":")) + "\n", end="", flush=True)
 
     with ThreadPoolExecutor(len(arguments.data_directories)) as executor:
         list(executor.map(print_catch_up, arguments.data_directories))
@@ -169,9 +192,7 @@ def main() -> None:
     reassign.set_defaults(run=reassign_crews)
     measure.add_argument("--archive", dest="archives", action="append", required=True, metavar="HOST:PORT")
     measure.add_argument("--timeout-s", type=float, default=300)
-    measure.add_argument(
-        "--elapsed-s", type=float, default=0, help="after a restart: the time since the first call"
-    )
+    measure.add_argument("--start-time", type=float, help="the Unix time at which all machines dial")
     measure.set_defaults(run=measure_catch_ups)
     hashes.set_defaults(run=print_hashes)
     for command in (start, reassign, measure, hashes):
