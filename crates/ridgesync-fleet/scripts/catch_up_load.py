@@ -109,7 +109,7 @@ def read_process_usage(process_id: int) -> tuple[float, int]:
 def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeout_s: float) -> Json:
     """Adds `archives` as live peers, and waits until the node is current and joins no board.
 
-    Each of the `samples` is [seconds, bytes sent, bytes received, CPU seconds, threads that wait for the disk].
+    Each of the `samples` is [seconds, bytes sent, bytes received, CPU seconds, threads in disk wait].
     """
     process_id = int(directory.with_suffix(".pid").read_text())
     initial_cpu_s = read_process_usage(process_id)[0]
@@ -128,7 +128,9 @@ def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeo
             received_bytes += counts[1] - previous[1]
             open_counts[session["address"]] = counts
         elapsed_s, (cpu_s, disk_wait_count) = round(time.time() - start_s, 2), read_process_usage(process_id)
-        samples.append([elapsed_s, sent_bytes, received_bytes, round(cpu_s - initial_cpu_s, 2), disk_wait_count])
+        samples.append(
+            [elapsed_s, sent_bytes, received_bytes, round(cpu_s - initial_cpu_s, 2), disk_wait_count]
+        )
         if any(session["is_current"] for session in sessions) and has_joined_boards(directory):
             current_after_s = elapsed_s
     record = {"name": directory.name, "current_after_s": current_after_s}

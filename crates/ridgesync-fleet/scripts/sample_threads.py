@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints one JSON line a second with a process's CPU seconds by thread name, and its memory. It needs Linux."""
+"""Prints one JSON line a second with a process's CPU seconds by thread name, and its memory."""
 
 import argparse
 import contextlib
