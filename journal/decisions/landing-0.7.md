@@ -40,8 +40,7 @@ These had no independent test: the answers of queries and the command line, the 
 - `safety/slow_retry_counts_after_file_sync` accepts that the first reply after a restore is refused. Its final condition is unchanged.
 - `model/board_mirrors.rs` compares no board with its state before a rebuild if any slot is due. It should skip only the boards of those slots.
 - The random meetings with alerts excuse evictions, so they found neither fault of the new order of eviction.
-- The simulator's delivery check after a write-off. A second independent check, by reading, found that it still misses two histories which that of 0.6.0 reported. One is a1, a written-off b1 and a2, where a device shows a2
-  without a1: `collect_ordered_past` needs the entry's own chain. The other is a stalled successor of a written-off entry that another tablet has delivered to one that does not relay: `accept_own_transactions` knows no write-off.
+- The simulator's delivery check after a write-off missed two histories which that of 0.6.0 reported. It [reports both again](../bugs/0.7/checker-credits-past-of-written-off-entries.md).
 
 ## Left
 

@@ -27,12 +27,19 @@ A transaction on other boards than the device's is still credited, since clients
 - A delivered successor of a written-off entry was not due while that entry's past was missing. Now a written-off entry waits for no other writer's entries,
   once the device has written it off, or has met or been answered by an archive that knew of that.
 
+**Two further gaps**, found by a second independent review. The checker of 0.6.0 had reported both.
+
+- With a1, a written-off b1 and a2, a device could show a2 without a1, since a1 also precedes b1. The checker now keeps a second graph without the edges that a write-off can remove:
+  those from an entry to another writer's entry which precedes a written-off one in its past. Each writer's own order stays, and so does what its earlier entries follow.
+- A tablet that does not relay waited for the past of a written-off entry, so a successor that another tablet had delivered was not due. It now follows the same rule as the other devices.
+
 A successor still waits for the earlier entries of the written-off entry's own writer. The optional `--deadlines` check still waits for the whole past.
 
 **Test.** `the_past_of_a_written_off_entry_is_due_only_after_a_meeting_could_bring_it` and
 `an_archive_passes_on_the_past_of_a_written_off_entry_only_after_showing_it`. Each also has the case in which the transaction is still reported as undelivered.
 For the two gaps: `a_write_off_excuses_no_predecessor_of_an_entry_that_does_not_follow_it` and
 `a_delivered_successor_of_a_written_off_entry_is_due_without_that_entrys_past`.
+For the further two: `a_write_off_excuses_no_earlier_entry_of_the_same_writer` and `a_tablet_that_does_not_relay_takes_the_successor_of_a_written_off_entry`.
 
-**Cost.** In a run with a write-off, the checker scans a device's absent transactions at each step. While one of them is excused, it also computes the causal
-past of each newly shown entry. Not measured.
+**Cost.** In a run with a write-off, the checker walks the causal order once for each writer, and scans a device's absent transactions at each step. While one of them is excused,
+it also computes the past of the newly shown entries. Not measured.

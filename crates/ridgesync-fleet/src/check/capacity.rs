@@ -541,7 +541,7 @@ impl<'a> AssuredFlood<'a> {
             holdings.add_carried(&offer.unarchived);
         }
         if !is_relay || (is_metered && has_other_tablet) {
-            offer.archive_states.iter().for_each(|state| holdings.add_answered(&state.entries));
+            offer.archive_states.iter().for_each(|state| holdings.add_answer(state));
             holdings.accept_own_transactions(self.run, &offer.unexpired);
         }
     }
@@ -554,8 +554,7 @@ impl Knowledge {
     }
 
     fn add_answer(&mut self, state: &ArchiveState, requested_at: f64) {
-        self.holdings.add_answered(&state.entries);
-        self.holdings.add_written_off(&state.written_off);
+        self.holdings.add_answer(state);
         let times = self.answer_times.entry(state.archive).or_default();
         *times = (times.0.max(state.at), times.1.max(requested_at));
         join_times(&mut self.archive_times, &HashMap::from_iter([(state.archive, state.at)]));

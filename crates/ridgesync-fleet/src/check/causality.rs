@@ -43,14 +43,7 @@ impl Causality {
             |(timeline, boards): (&Timeline, &Vec<usize>)| list_predecessors(entries, timeline, boards);
         let by_device: Vec<_> =
             timelines.par_iter().zip(initial_boards).with_max_len(1).map(scan_device).collect();
-        let mut causality =
-            Self { offsets: vec![0], predecessors: Vec::new(), possible_predecessors: HashMap::default() };
-        for (entry, Predecessors { certain, possible }) in (0..).zip(by_device.into_iter().flatten()) {
-            causality.possible_predecessors.extend((!possible.is_empty()).then_some((entry, possible)));
-            causality.predecessors.extend(certain);
-            causality.offsets.push(causality.predecessors.len());
-        }
-        causality
+        Self::from_predecessors(by_device.into_iter().flatten())
     }
 
     /// Adds `entry` and all that happens before it to `closure`, and passes each added range to `visit`.
@@ -105,6 +98,42 @@ impl Causality {
             }
         }
         closed
+    }
+
+    /// The part of the order that the write-off of `written_off` cannot have removed.
+    ///
+    /// Each chain keeps its order. An author names only its maximal predecessors in other chains, so an entry can lose
+    /// each one that precedes a written-off entry in its own past.
+    pub fn remove_written_off_edges(&self, entries: &Entries, written_off: &EntrySet) -> Self {
+        let list_kept_predecessors = |chain: Range<u32>| {
+            let (mut past, mut written_off_past) =
+                (entries.create_empty_frontier(), entries.create_empty_frontier());
+            let select_predecessors = |entry: u32| {
+                let mut added = Vec::new();
+                self.extend_closure(entries, &mut past, entry, |range| added.push(range));
+                for lost in EntrySet::from_iter(added).intersection(written_off).ranges().flatten() {
+                    self.extend_closure(entries, &mut written_off_past, lost, |_| {});
+                }
+                let is_kept = |prefix: &&Prefix| written_off_past[prefix.chain as usize] < prefix.end;
+                Vec::from_iter(self.get_predecessors(entry..entry + 1).iter().filter(is_kept).copied())
+            };
+            Vec::from_iter(chain.map(select_predecessors))
+        };
+        let by_chain: Vec<_> =
+            entries.chains.par_iter().map(|chain| list_kept_predecessors(chain.entries.clone())).collect();
+        let kept = by_chain.into_iter().flatten();
+        Self::from_predecessors(kept.map(|certain| Predecessors { certain, possible: Vec::new() }))
+    }
+
+    fn from_predecessors(by_entry: impl Iterator<Item = Predecessors>) -> Self {
+        let mut causality =
+            Self { offsets: vec![0], predecessors: Vec::new(), possible_predecessors: HashMap::default() };
+        for (entry, Predecessors { certain, possible }) in (0..).zip(by_entry) {
+            causality.possible_predecessors.extend((!possible.is_empty()).then_some((entry, possible)));
+            causality.predecessors.extend(certain);
+            causality.offsets.push(causality.predecessors.len());
+        }
+        causality
     }
 
     fn get_predecessors(&self, range: Range<u32>) -> &[Prefix] {

@@ -467,13 +467,10 @@ impl DeviceChecker<'_> {
             .filter(|&entry| self.run.entries.is_within(entry, &self.state.closure))
             .filter_map(select_unordered)
             .collect();
-        let mut excused = skipped.clone();
-        for &entry in new_entries {
-            if excused == EntrySet::default() {
-                break;
-            }
-            excused = excused.difference(&self.run.collect_ordered_past(entry));
-        }
+        let excused = match skipped == EntrySet::default() {
+            true => EntrySet::default(),
+            false => skipped.difference(&self.run.collect_ordered_past(new_entries)),
+        };
         let late = new_entries.iter().filter_map(|&entry| select_unordered(entry)).collect();
         prefixes.union(&skipped).difference(&excused).union(&late)
     }

@@ -10,6 +10,7 @@ use fixedbitset::FixedBitSet;
 
 use super::entries::Frontier;
 use super::entry_set::EntrySet;
+use super::round_trips::ArchiveState;
 use super::run::Run;
 
 /// A change of one device that its history shows.
@@ -59,12 +60,9 @@ impl Holdings {
         self.carried = self.carried.union(entries);
     }
 
-    pub fn add_answered(&mut self, entries: &EntrySet) {
-        self.answered = self.answered.union(entries);
-    }
-
-    pub fn add_written_off(&mut self, entries: &EntrySet) {
-        self.written_off = self.written_off.union(entries);
+    pub fn add_answer(&mut self, state: &ArchiveState) {
+        self.answered = self.answered.union(&state.entries);
+        self.written_off = self.written_off.union(&state.written_off);
     }
 
     /// `archived` is all that any archive has shown.
@@ -82,7 +80,7 @@ impl Holdings {
                 HoldingsEvent::DiskFailed => self.offered = self.offered.difference(archived),
                 HoldingsEvent::WrittenOff(entries) => {
                     self.add_offered(entries);
-                    self.add_written_off(entries);
+                    self.written_off = self.written_off.union(entries);
                 }
                 HoldingsEvent::Joined(_) => {}
             }
@@ -130,17 +128,20 @@ impl Holdings {
         run.causality.find_closed_frontier(closed, available, &self.written_off)
     }
 
-    /// Whatever its budget and link, a device takes the transactions on its active boards whose causal past is offered.
+    /// Whatever its budget and link, a device takes the transactions on its active boards whose causal past is offered,
+    /// or is excused as in [`Holdings::extend_closed_frontier`].
     pub fn accept_own_transactions(&mut self, run: &Run, offer: &EntrySet) {
         let entries = run.entries;
         let mut visible = self.visible.to_frontier(entries);
         let available = self.visible.union(&self.answered).union(offer).to_frontier(entries);
-        let closed = run.causality.find_closed_frontier(visible.clone(), &available, &EntrySet::default());
-        for entry in EntrySet::from_frontier(entries, &closed).difference(&self.visible).ranges().flatten() {
+        let closed = self.extend_closed_frontier(run, visible.clone(), &available);
+        let closed = EntrySet::from_frontier(entries, &closed);
+        for entry in closed.difference(&self.visible).ranges().flatten() {
             if entries.get(entry).boards().any(|board| self.active_boards.contains(board)) {
                 run.causality.extend_closure(entries, &mut visible, entry, |_| {});
             }
         }
-        self.visible = self.visible.union(&EntrySet::from_frontier(entries, &visible));
+        // The past of a written-off entry can be outside `closed`.
+        self.visible = self.visible.union(&EntrySet::from_frontier(entries, &visible).intersection(&closed));
     }
 }

@@ -91,6 +91,9 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     let initial_checksums = compute_initial_checksums(scenario, catalog);
     let retention_s = compute_retention_s(scenario, &authorships);
     let write_off_past = write_offs::collect_past(&authorships, entries, &causality);
+    let remaining_causality = write_off_past.is_some().then(|| {
+        causality.remove_written_off_edges(entries, &write_offs::collect_entries(&authorships, entries))
+    });
     let run = &Run {
         scenario,
         catalog,
@@ -100,7 +103,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
         initial_checksums,
         retention_s,
         write_off_past,
-        written_off: write_offs::collect_entries(&authorships, entries),
+        remaining_causality,
     };
     let schedule = Schedule::new(scenario, &authorships);
 

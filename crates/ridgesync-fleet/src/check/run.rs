@@ -20,7 +20,8 @@ pub(super) struct Run<'a> {
     pub retention_s: f64,
     /// The time of the first write-off, and all that happens before a written-off entry.
     pub write_off_past: Option<(f64, Frontier)>,
-    pub written_off: EntrySet,
+    /// After a write-off: the part of `causality` that it cannot have removed.
+    pub remaining_causality: Option<Causality>,
 }
 
 impl Run<'_> {
@@ -39,19 +40,12 @@ impl Run<'_> {
             .is_some_and(|(since, past)| *since <= at && self.entries.is_within(entry, past))
     }
 
-    /// The causal past of `entry`, less that of the written-off entries in it. No write-off excuses its absence.
-    pub fn collect_ordered_past(&self, entry: u32) -> EntrySet {
-        let collect_past = |successors: EntrySet| {
-            let mut past = self.entries.create_empty_frontier();
-            for range in successors.ranges() {
-                range
-                    .rev()
-                    .for_each(|entry| self.causality.extend_closure(self.entries, &mut past, entry, |_| {}));
-            }
-            EntrySet::from_frontier(self.entries, &past)
-        };
-        let past = collect_past(std::iter::once(entry..entry + 1).collect());
-        past.difference(&collect_past(past.intersection(&self.written_off)))
+    /// `successors` and the part of their causal past whose absence no write-off excuses.
+    pub fn collect_ordered_past(&self, successors: &[u32]) -> EntrySet {
+        let causality = self.remaining_causality.as_ref().unwrap_or(&self.causality);
+        let mut past = self.entries.create_empty_frontier();
+        successors.iter().for_each(|&entry| causality.extend_closure(self.entries, &mut past, entry, |_| {}));
+        EntrySet::from_frontier(self.entries, &past)
     }
 }
 

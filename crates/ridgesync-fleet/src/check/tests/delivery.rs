@@ -268,3 +268,42 @@ fn a_delivered_successor_of_a_written_off_entry_is_due_without_that_entrys_past(
         );
     }
 }
+
+/// a's two writes are on both sides of b's, which the archive c writes off. c shows only the second.
+#[test]
+fn a_write_off_excuses_no_earlier_entry_of_the_same_writer() {
+    // The first write of a is on a board of c, or it follows a write of b that is.
+    for follows_other_writer in [false, true] {
+        let writes = [(1, "b", "y"), (3, "a", "y"), (5, "b", "y"), (7, "a", "x")];
+        let mut script = Script::new(&writes.map(|(at, device, board)| build_write(at, device, &[board])));
+        script.scenario.devices[C].archive = true;
+        if follows_other_writer {
+            let predecessor = script.commit(0);
+            script.show(A, 2.0, &[predecessor]);
+        }
+        let first = script.commit(1);
+        script.show(B, 4.0, &[first]);
+        let written_off = script.commit(2);
+        script.show(A, 6.0, &[written_off]);
+        let second = script.commit(3);
+        script.recorders[C]
+            .record_write_off(8.0, &MissingTransactions { first: written_off, last: written_off });
+        script.show(C, 9.0, &[second]);
+        let expected = 1 + usize::from(follows_other_writer);
+        assert_eq!(script.count_undelivered(), expected, "follows_other_writer {follows_other_writer}");
+    }
+}
+
+/// The archive c lacks a's write on y, which precedes b's first write. It writes that one off and shows b's second.
+/// The tablet a has lost its disk and does not relay. It hears of the write-off from c, and of b's third write from b.
+#[test]
+fn a_tablet_that_does_not_relay_takes_the_successor_of_a_written_off_entry() {
+    for (is_delivered, expected) in [(true, 1), (false, 0)] {
+        let mut events = vec![build_write(20, "b", &["y"]), build_wifi_meeting(30, ["a", "c"])];
+        events.extend(is_delivered.then(|| build_wifi_meeting(50, ["a", "b"])));
+        let mut script = build_write_off_script(&events).0.without_relay_budgets();
+        script.recorders[A].record_restart(7.0, Disk::Wiped, &[X, Y], &DotSet::new());
+        script.commit(3);
+        assert_eq!(script.count_undelivered(), expected, "is_delivered {is_delivered}");
+    }
+}
