@@ -27,8 +27,8 @@ The options in bold are built. The other verdicts are by reasoning.
 | Verification on the way | The hash of the content | Only a reader has it, and only at the end. |
 | | **A CRC-32 for each 64 KiB, and the tags at the reader** | A download resumes with any peer. It detects damage, but a relay cannot detect a forgery. |
 | A confirmation from before an archive's restore | Clear the author's flag at each addition | A relay with the old flag sets it again. |
-| | A random id for each addition | Two authors would reset each other's confirmation on a relay. |
-| | **The time of the latest addition, beside the flag** | The pairs have an order, and merge by their maximum. It costs 5 bytes in an offer and 8 in a file. An author without a copy can still be confirmed by an earlier addition under a fast clock. |
+| | The time of the latest addition, beside the flag | The first choice. The pairs merge by their maximum, so an earlier addition under a fast clock confirmed a later one. |
+| | **An id for each addition, which only its own confirmation clears** | First rejected, since two authors reset each other's confirmation on a relay. That only costs the second a further round trip. It takes 9 bytes in an offer and 8 in a file. |
 | An archive's requests | Only to its own peers | A holder behind a gateway was never asked. |
 | | Like a tablet's | They would return to the archive and never expire, and every relay would download the attachment from it afterwards. |
 | | **With hop counts of their own, and never towards an archive** | Tablets within three meetings may copy the attachment from each other for two days. |

@@ -1,11 +1,13 @@
-# A lost copy confirms a later addition of an attachment
+# A lost copy confirmed a later addition of an attachment
 
-**Open.** Found by an independent tester, on real nodes.
+**Found by** an independent tester, on real nodes.
 
-**How it shows.** A file is added under a fast clock, and a restore of the archive loses it. When it is added again, it counts as archived, nobody offers it, and it is evicted.
+**How it showed.** A file was added under a fast clock, and a restore of the archive lost it. When it was added again, it counted as archived, nobody offered it, and it was evicted.
 
-**Cause.** An author without a copy takes `added_s` from its clock, and the greater `(added_s, is_archived)` wins. So the outdated pair of a crew mate marks the new addition as archived.
+**Cause.** An author without a copy took `added_s` from its clock, and the greater `(added_s, is_archived)` won. So the outdated pair of a crew mate marked the new addition as archived.
 
-**Not fixed.** No code was tried. An own addition could get a random id, which only an archive's confirmation of that id clears.
+**Fix.** Each addition has an id, and a confirmation counts only for that id. An author keeps its id until it is confirmed. A file with a damaged header gets a new one, where any confirmation used to cover it.
 
-**Test.** `safety/fast_clock_confirms_later_attachment`, an expected failure.
+**Test.** `safety/fast_clock_confirms_later_attachment`.
+
+**Cost.** By the format, 4 bytes in each offer. A relay or a reply file carries one addition of a file at a time, so each further author of the same bytes can need another round trip for its confirmation. Not measured.

@@ -61,13 +61,12 @@ impl AttachmentStore for Attachments {
         }
     }
 
-    fn record_holder(&self, AttachmentOffer { id, added_s, is_archived, .. }: AttachmentOffer) {
+    fn record_holder(&self, offer @ AttachmentOffer { id, .. }: AttachmentOffer) {
         let mut index = self.index.lock();
         let Some(known) = index.get_entry(id).map(|entry| entry.flags) else { return };
         let mut merged = Flags { is_forwarded: true, ..known };
-        // An archive's copy counts for a later addition only once it has been verified.
-        if is_archived || !self.is_archive {
-            merged.merge_archival(added_s, is_archived);
+        if !self.is_archive {
+            merged.merge_archival(offer.addition_id, offer.is_archived);
         }
         if merged != known {
             self.update_flags(&mut index, id, |flags| *flags = merged);

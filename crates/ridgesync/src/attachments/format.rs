@@ -25,6 +25,9 @@ pub(super) const CHUNK_LENGTH: u32 = (CONTENT_LENGTH + TRAILER_LENGTH) as u32;
 /// The length of the stored form, the flags, and a CRC-32 of both.
 pub(super) const HEADER_LENGTH: u64 = 17;
 
+/// The low bits of an addition's id, which tell the additions of one second apart.
+const RANDOM_BIT_COUNT: u32 = 30;
+
 /// What a device knows of an attachment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Flags {
@@ -34,7 +37,7 @@ pub(super) struct Flags {
     pub is_used: bool,
     pub is_forwarded: bool,
     /// These two are those of an [`AttachmentOffer`](ridgesync_core::AttachmentOffer).
-    pub added_s: u64,
+    pub addition_id: u64,
     pub is_archived: bool,
 }
 
@@ -68,6 +71,12 @@ pub(super) fn compute_id(hash: BlobHash) -> AttachmentId {
     )
 }
 
+/// The id of a new addition: a time after that of `known_id`, and random bits.
+pub(super) fn generate_addition_id(wall_s: u64, known_id: Option<u64>) -> u64 {
+    let time_s = wall_s.max(known_id.map_or(0, |known_id| (known_id >> RANDOM_BIT_COUNT) + 1));
+    time_s << RANDOM_BIT_COUNT | rand::random::<u64>() >> (u64::BITS - RANDOM_BIT_COUNT)
+}
+
 /// The length of the stored form of `size` bytes.
 pub(super) fn compute_length(size: u64) -> u64 {
     size + (size / CONTENT_LENGTH as u64 + 1) * TRAILER_LENGTH as u64
@@ -87,21 +96,26 @@ pub(super) fn read_header(mut file: &File) -> Option<(u32, Flags)> {
     let mut header = [0; HEADER_LENGTH as usize];
     file.read_exact(&mut header).ok()?;
     let (length, has_bit) = (u32::from_le_bytes(*header.first_chunk()?), |bit: u8| header[4] >> bit & 1 == 1);
-    let added_s = u64::from_le_bytes(*header[5..].first_chunk()?);
+    let addition_id = u64::from_le_bytes(*header[5..].first_chunk()?);
     let flags = Flags {
         is_own: has_bit(0),
         is_used: has_bit(1),
         is_forwarded: has_bit(2),
-        added_s,
+        addition_id,
         is_archived: has_bit(3),
     };
     (encode_header(length, flags) == header && is_valid_length(length)).then_some((length, flags))
 }
 
 impl Flags {
-    /// Adds what is known elsewhere. That an archive had the bytes says nothing of a later addition.
-    pub fn merge_archival(&mut self, added_s: u64, is_archived: bool) {
-        (self.added_s, self.is_archived) = (self.added_s, self.is_archived).max((added_s, is_archived));
+    /// Adds what is known elsewhere. That an archive had the bytes since one addition says nothing of another, and no clock
+    /// proves their order. So a copy follows an unconfirmed addition, and an author keeps its own until that is confirmed.
+    pub fn merge_archival(&mut self, addition_id: u64, is_archived: bool) {
+        if addition_id == self.addition_id {
+            self.is_archived |= is_archived;
+        } else if !is_archived && (self.is_archived || (!self.is_own && addition_id > self.addition_id)) {
+            (self.addition_id, self.is_archived) = (addition_id, false);
+        }
     }
 }
 
@@ -255,7 +269,7 @@ impl Read for AttachmentReader {
 
 fn encode_header(
     length: u32,
-    Flags { is_own, is_used, is_forwarded, added_s, is_archived }: Flags,
+    Flags { is_own, is_used, is_forwarded, addition_id, is_archived }: Flags,
 ) -> Vec<u8> {
     let mut header = length.to_le_bytes().to_vec();
     header.push(
@@ -263,7 +277,7 @@ fn encode_header(
             .into_iter()
             .fold(0, |bits, flag| bits << 1 | u8::from(flag)),
     );
-    header.extend(added_s.to_le_bytes());
+    header.extend(addition_id.to_le_bytes());
     header.extend(crc32fast::hash(&header).to_le_bytes());
     header
 }

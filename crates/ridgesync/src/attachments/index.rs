@@ -120,8 +120,8 @@ impl Index {
 
     pub fn find_offer(&self, id: AttachmentId) -> Option<AttachmentOffer> {
         let entry = self.entries.get(&id).filter(|entry| entry.download.is_none())?;
-        let Flags { added_s, is_archived, .. } = entry.flags;
-        Some(AttachmentOffer { id, length: entry.length, added_s, is_archived })
+        let Flags { addition_id, is_archived, .. } = entry.flags;
+        Some(AttachmentOffer { id, length: entry.length, addition_id, is_archived })
     }
 
     pub fn list_ids(&self) -> impl Iterator<Item = AttachmentId> {

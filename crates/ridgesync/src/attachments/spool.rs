@@ -11,7 +11,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::AttachmentError;
 use super::format::{
-    AttachmentFile, CHUNK_LENGTH, CONTENT_LENGTH, Flags, compute_id, compute_length, is_valid_length,
+    AttachmentFile, CHUNK_LENGTH, CONTENT_LENGTH, Flags, compute_id, compute_length, generate_addition_id,
+    is_valid_length,
 };
 use super::store::{Attachments, TEMPORARY_EXTENSION};
 use crate::files::open_private_file;
@@ -66,9 +67,8 @@ impl Attachments {
         let hash = BlobHash(hasher.finish().as_ref().try_into().expect("a SHA-256 has 32 bytes"));
         (file.id, file.length) = (compute_id(hash), compute_length(size) as u32);
         (spool.id, spool.length) = (file.id, file.length);
-        let known_s = self.index.lock().get_entry(file.id).map(|known| known.flags.added_s);
-        spool.flags.added_s =
-            self.clock.now().wall_s.max(known_s.map_or(0, |known_s| known_s.saturating_add(1)));
+        let known_id = self.index.lock().get_entry(file.id).map(|known| known.flags.addition_id);
+        spool.flags.addition_id = generate_addition_id(self.clock.now().wall_s, known_id);
         file.seal_chunks(hash).map_err(self.describe_error())?;
         Ok((spool, BlobReference::new(hash, size).expect("the size is within the limit")))
     }

@@ -15,7 +15,7 @@ use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest};
 
 use super::format::{
     AttachmentFile, AttachmentReader, Damage, Flags, HEADER_LENGTH, compute_id, compute_size,
-    is_valid_length, read_header,
+    generate_addition_id, is_valid_length, read_header,
 };
 use super::index::{Download, Entry, Index, Progress};
 use super::spool::Spool;
@@ -195,7 +195,9 @@ impl Attachments {
         if let Some(known) = known_flags {
             self.update_flags(&mut index, id, |flags| {
                 flags.is_forwarded = known.is_forwarded || !known.is_own;
-                flags.merge_archival(known.added_s, known.is_archived);
+                if !self.is_archive {
+                    flags.merge_archival(known.addition_id, known.is_archived);
+                }
             });
         }
         Ok(())
@@ -226,10 +228,20 @@ impl Attachments {
     /// The flags with which `offer` is stored.
     pub(super) fn describe_download(&self, index: &Index, offer: AttachmentOffer) -> Flags {
         let is_used = index.requests.get(&offer.id).is_some_and(|request| request.hop_count == 0);
-        let known = index.get_entry(offer.id).map(|entry| entry.flags).unwrap_or_default();
+        let offered =
+            Flags { addition_id: offer.addition_id, is_archived: offer.is_archived, ..Flags::default() };
+        let known = index.get_entry(offer.id).map_or(offered, |entry| entry.flags);
         let mut flags = Flags { is_used: is_used || known.is_used, is_forwarded: true, ..known };
-        flags.merge_archival(offer.added_s, offer.is_archived || self.is_archive);
-        flags
+        flags.merge_archival(offer.addition_id, offer.is_archived);
+        Flags { is_archived: flags.is_archived || self.is_archive, ..flags }
+    }
+
+    /// Makes this archive's next bundles confirm the addition of `offer`, unless its copy is incomplete. The caller has verified that.
+    pub(crate) fn confirm_addition(&self, offer: AttachmentOffer) {
+        let mut index = self.index.lock();
+        if !offer.is_archived && index.find_offer(offer.id).is_some() {
+            self.update_flags(&mut index, offer.id, |flags| flags.addition_id = offer.addition_id);
+        }
     }
 
     /// Counts as a use of the attachment if it is used here. The header is not synced, since earlier flags still keep an own addition.
@@ -386,8 +398,11 @@ fn load_entry(path: &Path, is_archive: bool) -> io::Result<Option<(AttachmentId,
     let metadata = file.metadata()?;
     let stored_length = metadata.len().saturating_sub(HEADER_LENGTH).try_into().unwrap_or(u32::MAX);
     // Without its flags, a complete attachment may be the only copy.
-    let guess =
-        (stored_length, Flags { is_own: true, is_used: true, is_archived: is_archive, ..Flags::default() });
+    let addition_id = generate_addition_id(0, None);
+    let guess = (
+        stored_length,
+        Flags { is_own: true, is_used: true, is_forwarded: false, addition_id, is_archived: is_archive },
+    );
     let Some((length, flags)) =
         read_header(&file).or((is_complete && is_valid_length(stored_length)).then_some(guess))
     else {

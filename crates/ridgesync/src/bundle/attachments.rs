@@ -92,11 +92,9 @@ impl PendingAttachments {
         let stored_count =
             self.spools.into_iter().filter_map(|spool| store.store_spool(spool).ok()).count() as u64;
         for offer in self.manifest.offers {
-            if store.find_offer(offer.id).is_some_and(|copy| copy.added_s < offer.added_s) {
-                store.record_holder(AttachmentOffer {
-                    is_archived: offer.is_archived || store.is_archive(),
-                    ..offer
-                });
+            match store.is_archive() {
+                true => store.confirm_addition(offer),
+                false => store.record_holder(offer),
             }
         }
         self.manifest.archived.into_iter().for_each(|offer| store.record_holder(offer));

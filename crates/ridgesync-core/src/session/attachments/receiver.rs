@@ -227,16 +227,15 @@ impl Receiver {
                     return true;
                 }
             }
-            if copy.added_s < offer.added_s {
-                store.record_holder(AttachmentOffer {
-                    is_archived: offer.is_archived || is_archive,
-                    ..*offer
-                });
+            // The copy can carry only one addition, so it takes this one once another is confirmed.
+            if !is_archive && !offer.is_archived && copy.is_archived && copy.addition_id != offer.addition_id
+            {
+                store.record_holder(*offer);
             }
-            let Some(copy) = store.find_offer(*id) else { return true };
-            if (!std::mem::replace(is_confirmed, true) || copy.is_archived) && !offer.is_archived {
-                offer.is_archived = copy.is_archived;
-                stored.push(copy);
+            let is_archived = is_archive || (copy.is_archived && copy.addition_id == offer.addition_id);
+            if (!std::mem::replace(is_confirmed, true) || is_archived) && !offer.is_archived {
+                offer.is_archived = is_archived;
+                stored.push(*offer);
             }
             !is_archive
         });

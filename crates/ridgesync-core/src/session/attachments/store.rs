@@ -21,9 +21,9 @@ pub struct AttachmentOffer {
     pub id: AttachmentId,
     /// The length of its stored form, which is also what travels.
     pub length: u32,
-    /// The Unix time of the latest known addition of these bytes on any device, or more.
-    pub added_s: u64,
-    /// Whether an archive is known to have had it intact since that addition. An archive can have lost the copy of an earlier one.
+    /// Names one addition of these bytes on some device. Later additions have greater ids, unless a clock is wrong.
+    pub addition_id: u64,
+    /// Whether an archive is known to have had it intact since that addition. That says nothing of any other addition.
     pub is_archived: bool,
 }
 
@@ -99,7 +99,7 @@ pub trait AttachmentStore: Send + Sync {
     /// Carries those of `requests` whose attachments it lacks. Their hop counts include this device.
     fn carry_requests(&self, requests: Vec<AttachmentRequest>);
 
-    /// Records that a peer stores `offer`. Of two pairs of `added_s` and `is_archived`, the greater holds.
+    /// Records that a peer stores `offer`. A tablet's copy becomes archived only if it has the same `addition_id`.
     fn record_holder(&self, offer: AttachmentOffer);
 
     /// Reads all of `id`, and returns whether it is complete and intact. A damaged attachment becomes incomplete.

@@ -234,14 +234,14 @@ fn list_messages() -> Vec<Message> {
         respond(Response::Slices(Slices { scope: refer(1), dots: refer(2) })),
         respond(Response::References(bytes())),
         Message::Attachments(AttachmentMessage::Statement {
-            offers: vec![crate::AttachmentOffer { id, length: 20, added_s: 7, is_archived: true }],
+            offers: vec![crate::AttachmentOffer { id, length: 20, addition_id: 7, is_archived: true }],
             requests: vec![crate::AttachmentRequest { id, hop_count: 3 }],
         }),
         Message::Attachments(AttachmentMessage::Settled(2)),
         Message::Attachments(AttachmentMessage::Stored(vec![crate::AttachmentOffer {
             id,
             length: 20,
-            added_s: 7,
+            addition_id: 7,
             is_archived: true,
         }])),
         Message::Attachments(AttachmentMessage::Fetch { id, offset: 5, is_awaited: true }),
