@@ -236,7 +236,7 @@ pub struct SessionStatus {
     /// Whether nothing has arrived for 50 s, although the peer sends keep-alives. The link may be down.
     #[serde(default)]
     pub is_silent: bool,
-    /// Whether this device's boards have caught up with the peer. It is `false` while `is_silent`.
+    /// Whether this device's boards have caught up with the peer. It is `false` while `is_silent`, and while a later backlog arrives.
     pub is_current: bool,
     /// Whether each side has received all that it requests of what the other had at the start.
     pub is_complete: bool,

@@ -122,8 +122,10 @@ pub struct OutputQueues {
 /// How far a session has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
-    /// Whether this side's active boards have caught up with the peer.
+    /// Whether this side's active boards have caught up with the peer once.
     pub is_current: bool,
+    /// Whether they have fallen behind again, and are downloading the difference.
+    pub has_backlog: bool,
     /// Whether each side has stored and applied all that it requests of what the other had at the start.
     pub is_complete: bool,
     /// Whether the link is treated as an uplink: declared metered, measured as slow, or not measured yet and

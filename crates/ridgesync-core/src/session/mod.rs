@@ -333,6 +333,7 @@ impl Session {
         let channel = &self.components.channel;
         Progress {
             is_current: channel.lifecycle.is_current(),
+            has_backlog: self.components.fetch.has_backlog(),
             is_complete: channel.lifecycle.is_complete(),
             is_uplink: channel.link.is_uplink(),
             ..channel.progress

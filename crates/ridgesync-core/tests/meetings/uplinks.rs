@@ -205,6 +205,23 @@ fn a_tablet_does_not_leave_relay_data_to_a_crew_mate_whose_meeting_has_ended() {
 }
 
 #[test]
+fn a_live_session_has_a_backlog_until_the_boards_show_it() {
+    let has_backlog = |network: &Network| network.links[0].get_dialer_progress().has_backlog;
+    let mut network = create_backlog('A', 500);
+    network.dial_archive(TABLET);
+    network.run_until(400, |network| {
+        assert!(!has_backlog(network), "the first catch-up counts as a backlog");
+        network.links[0].get_dialer_progress().is_complete
+    });
+    (0..500).for_each(|index| network.fleet.create_large_item(AUTHOR, 'A', &format!("later-{index}"), 1, 60));
+    network.fleet.run_meeting(AUTHOR, ARCHIVES[0], false);
+    network.run_until(400, has_backlog);
+    assert_ne!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVES[0], 'A'));
+    network.run_until(400, |network| !has_backlog(network));
+    assert_current(&network, TABLET);
+}
+
+#[test]
 fn an_idle_uplink_sends_two_short_messages_in_160_s_and_renews_the_age() {
     let mut network = create_backlog('A', 10);
     network.dial_archive(TABLET);

@@ -95,7 +95,7 @@ impl SessionHandle {
             bytes_sent: self.counts.get_sent(),
             bytes_received: self.counts.get_received(),
             is_silent,
-            is_current: progress.is_current && !is_silent,
+            is_current: progress.is_current && !progress.has_backlog && !is_silent,
             is_complete: progress.is_complete,
             entries_sent: progress.entries_sent,
             entries_received: progress.entries_received,

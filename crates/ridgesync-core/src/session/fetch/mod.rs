@@ -63,6 +63,8 @@ pub(super) struct Fetch {
     has_finished: [bool; 3],
     /// Whether a response has brought the active boards all that the peer could send.
     has_caught_up: bool,
+    /// Whether a later response for the active boards has begun, and the view lacks its rest or its continuation.
+    has_backlog: bool,
     /// While a round waits for a turn, the stream that needs it, and when the round next checks that need.
     awaited_turns: [Option<(Stream, u64)>; 3],
     deferral: Deferral,
@@ -93,6 +95,11 @@ impl Fetch {
     /// Whether the active boards have had all that the peer could send.
     pub fn has_caught_up(&self) -> bool {
         self.has_caught_up
+    }
+
+    /// Whether the active boards, which had caught up, are again behind what the peer has begun to send.
+    pub fn has_backlog(&self) -> bool {
+        self.has_backlog
     }
 
     /// Whether this side may send `Synced`. A tablet's final check follows the archive's last request.
@@ -176,6 +183,9 @@ impl Fetch {
         }
         let had_data = open.has_data;
         open.receive_response((stream, response), inputs, peer, channel)?;
+        self.has_backlog |= self.has_caught_up
+            && matches!(stream, ACTIVE | CUSTODY)
+            && (open.has_data || open.has_announced_entries || open.outcome.is_stale);
         if stream == CUSTODY && inputs.state.role().is_archive() && inputs.config.is_peer_archive {
             withhold_entries(open, had_data, inputs, channel);
         }
@@ -251,6 +261,7 @@ impl Fetch {
             self.has_finished[index] |= self.is_idle(index);
             self.release_turns(index, inputs, channel);
         }
+        self.has_backlog &= !self.is_idle(URGENT);
         if self.has_finished[URGENT] {
             self.has_caught_up = true;
             crew.finish_download(inputs);
@@ -642,6 +653,9 @@ impl Fetch {
         asked.count -= u32::from(is_continued);
         asked.is_repeated = is_continued || (has_failed && asked.count < MAX_REQUEST_COUNT);
         let is_repeated = asked.is_repeated;
+        if matches!(stream, ACTIVE | CUSTODY) && !is_repeated && !state.needs_rebase() {
+            self.has_backlog &= self.streams.contains_key(&ACTIVE) || self.streams.contains_key(&CUSTODY);
+        }
         if stream == ACTIVE && !is_repeated && !state.needs_rebase() {
             self.has_caught_up = true;
             inputs.hub.lock_scheduler().is_dictionary_suspect = false;

@@ -27,6 +27,8 @@ pub struct OpenStream {
     has_references: bool,
     /// Whether any entries or slots have arrived.
     pub has_data: bool,
+    /// Whether the response's header has a count of entries above 0.
+    pub has_announced_entries: bool,
     pub received: Received,
     /// Whether the link was local at the last poll.
     pub was_local: bool,
@@ -65,6 +67,7 @@ impl OpenStream {
             whole_entries,
             has_references: false,
             has_data: false,
+            has_announced_entries: false,
             received: Received::default(),
             was_local: false,
             outcome,
@@ -154,6 +157,7 @@ impl OpenStream {
             }
             (Response::Steps(steps), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, steps.entry_count, channel);
+                self.has_announced_entries = steps.entry_count > 0;
                 *receiver = Receiver::Steps(Box::new(StepReceiver::new(steps, request, state)?));
             }
             (Response::References(dots), Request::CatchUp(_), Receiver::None) => {
@@ -162,6 +166,7 @@ impl OpenStream {
             }
             (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, transfer.entry_count, channel);
+                self.has_announced_entries = transfer.entry_count > 0;
                 let references = load_references(&transfer.referenced_dots, inputs)?;
                 let started = TransferReceiver::new(transfer, request, (state, inputs), channel)?;
                 let mut started = started.ok_or(SessionError::UnexpectedResponse(stream.0))?;
