@@ -1,5 +1,5 @@
 """Expected: `holders` does not say that a tablet shows a transaction before its grant has reached it.
-Open: no report says which grants a device has, so the archive judges by those that it has itself.
+A faulty archive judges by the grants that it has itself.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -10,8 +10,8 @@
 
 **Test.** `answers/holders_lists_tablet_without_grant`.
 
-**Still open.** The archive judges by its own statements, so a tablet counts as granted before the grant has reached it (`answers/holders_lists_tablet_before_its_grant`).
+**A grant that has not arrived.** The archive judged by its own statements, so a tablet counted as granted before the grant had reached it (`answers/holders_lists_tablet_before_its_grant`).
 Comparing the grant's arrival with the tablet's archive time was considered and not built: that time has whole seconds, and does not prove that a relay has passed the grant on.
-The fix needs the tablet's grants in its report, which changes a message and the store.
+A report now has a hash of the groups and keys that the device's own statements give it. The archive confirms a restricted board only if its statements give the same hash.
 
-**Cost.** Not measured.
+**Cost.** By the format, 1 byte in each report, and 5 on a member. After a change of a device's groups or keys, all its restricted boards are unconfirmed until its next report. Time was not measured.

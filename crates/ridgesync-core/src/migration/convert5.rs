@@ -340,6 +340,7 @@ impl From<store5::StoredReport> for StoredReport {
         Self {
             report: Report {
                 last_commit: None,
+                grant_hash: 0,
                 device,
                 contact_s,
                 path,

@@ -142,6 +142,12 @@ impl Session {
         self
     }
 
+    /// Makes a new session report which grants have reached this device, as the result of `compute_hash`.
+    pub fn with_grant_hash(mut self, compute_hash: fn(&crate::Statements, crate::DeviceId) -> u32) -> Self {
+        self.components.reports.compute_grant_hash = Some(compute_hash);
+        self
+    }
+
     /// Makes a new session exchange the `names` of the authors of lost moves.
     pub fn with_device_names(mut self, names: Arc<dyn DeviceNames>) -> Self {
         self.components.movers.names = Some(names);

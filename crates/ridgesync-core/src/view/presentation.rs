@@ -22,8 +22,9 @@ pub trait Presentation: Debug + Send + Sync {
     /// Whether nothing of a board has arrived yet that tells its access group, although it may have one.
     fn is_group_unknown(&self, board: StoredBoard<'_>) -> bool;
 
-    /// Whether `board` is known to need a grant that `device` lacks.
-    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId) -> bool;
+    /// Whether `board` needs a grant that `device` is not known to have. Its report has `grant_hash`, from
+    /// [`Session::with_grant_hash`](crate::Session::with_grant_hash).
+    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId, grant_hash: u32) -> bool;
 
     /// What clients see of a name, an alert's text, or a value of a restricted board. `None` withholds it.
     fn present_value(&self, value: Value) -> Option<Value>;
@@ -111,10 +112,10 @@ impl View {
     }
 
     /// See [`Presentation::is_forbidden_on`].
-    pub(super) fn is_forbidden_on(&self, board: BoardId, device: DeviceId) -> bool {
-        self.1
-            .as_ref()
-            .is_some_and(|presentation| presentation.is_forbidden_on(self.get_stored_board(board), device))
+    pub(super) fn is_forbidden_on(&self, board: BoardId, report: &crate::state::Report) -> bool {
+        self.1.as_ref().is_some_and(|presentation| {
+            presentation.is_forbidden_on(self.get_stored_board(board), report.device, report.grant_hash)
+        })
     }
 
     fn is_group_unknown(&self, board: BoardId) -> bool {

@@ -7,15 +7,14 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Delivery, DeviceId, Replica, SignedNotice, Statements, StoredBoard, Time};
 
 use super::cipher::{GroupCipher, GroupId};
-use super::statement::{Statement, collect_groups};
+use super::statement::{GroupState, Statement, collect_groups, hash_grants};
 use crate::DiskStore;
 
 /// What one set of statements gives one device.
 #[derive(Debug, Default)]
 pub(super) struct Keyring {
     names: BTreeMap<GroupId, String>,
-    /// Each list is ascending.
-    members: BTreeMap<GroupId, Vec<DeviceId>>,
+    groups: BTreeMap<String, GroupState>,
     /// Of the groups whose grant the device has.
     ciphers: BTreeMap<GroupId, GroupCipher>,
 }
@@ -42,8 +41,8 @@ impl Keyring {
                     false => drop(keyring.ciphers.insert(group, GroupCipher::new(group, keys, &latest_ids))),
                 }
             }
-            keyring.members.insert(group, state.list_members());
-            keyring.names.insert(group, name);
+            keyring.names.insert(group, name.clone());
+            keyring.groups.insert(name, state);
         }
         keyring
     }
@@ -57,7 +56,12 @@ impl Keyring {
     }
 
     pub fn is_member(&self, group: GroupId, device: DeviceId) -> bool {
-        self.members.get(&group).is_some_and(|members| members.binary_search(&device).is_ok())
+        self.names.get(&group).is_some_and(|name| self.groups[name].is_member(device))
+    }
+
+    /// What [`compute_grant_hash`] returns on `device` once all of these statements have reached it.
+    pub fn compute_grant_hash(&self, device: DeviceId) -> u32 {
+        hash_grants(&self.groups, device)
     }
 
     pub fn has_same_keys(&self, other: &Self) -> bool {
@@ -104,6 +108,11 @@ pub(crate) fn ingest_notices(
     };
     replica.announce_access(list_boards(&later, &earlier), list_boards(&earlier, &later));
     Ok(())
+}
+
+/// A hash of the groups and keys that `statements` give `device`, for its report.
+pub(crate) fn compute_grant_hash(statements: &Statements, device: DeviceId) -> u32 {
+    hash_grants(&collect_groups(statements.iter()), device)
 }
 
 fn list_granted_groups(replica: &Replica<DiskStore>, device: DeviceId) -> Vec<GroupId> {

@@ -20,7 +20,7 @@ pub use self::cipher::{MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH, 
 pub(crate) use self::guard::WriteGuard;
 pub use self::issuing::{MAX_GROUP_MEMBER_COUNT, grant_access, withdraw_access, withdraw_revoked_devices};
 use self::keyring::Keyring;
-pub(crate) use self::keyring::ingest_notices;
+pub(crate) use self::keyring::{compute_grant_hash, ingest_notices};
 use self::presentation::BoardCache;
 pub(crate) use self::presentation::{AlertPosition, present_changes};
 pub(crate) use self::statement::list_access_groups;

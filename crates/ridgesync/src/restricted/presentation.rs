@@ -167,8 +167,9 @@ impl Presentation for ClientPresentation {
         BoardKind::new(board) == BoardKind::Unknown
     }
 
-    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId) -> bool {
-        matches!(BoardKind::new(board), BoardKind::Restricted(group) if !self.keyring.is_member(group, device))
+    fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId, grant_hash: u32) -> bool {
+        let BoardKind::Restricted(group) = BoardKind::new(board) else { return false };
+        !self.keyring.is_member(group, device) || self.keyring.compute_grant_hash(device) != grant_hash
     }
 
     fn present_value(&self, value: Value) -> Option<Value> {

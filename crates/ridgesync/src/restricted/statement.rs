@@ -231,6 +231,16 @@ pub(super) fn collect_groups<'a>(
     groups
 }
 
+/// A hash of the groups of which `device` is a member, and of its keys of each. It is 0 without any.
+pub(super) fn hash_grants(groups: &BTreeMap<String, GroupState>, device: DeviceId) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for (name, state) in groups.iter().filter(|(_, state)| state.is_member(device)) {
+        let grant = (name, state.collect_key_ids(device));
+        hasher.update(&postcard::to_stdvec(&grant).expect("every field has a known length"));
+    }
+    hasher.finalize()
+}
+
 /// Ascending by name, as `device` sees them.
 pub(crate) fn list_access_groups<'a>(
     statements: impl IntoIterator<Item = &'a SignedNotice>,

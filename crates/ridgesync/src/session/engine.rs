@@ -195,6 +195,7 @@ impl Engine {
             Session::new(self.config, &self.host.hub, context)
                 .with_codec(self.host.codec.clone())
                 .with_device_name(&self.host.device_name)
+                .with_grant_hash(crate::restricted::compute_grant_hash)
                 .with_device_names(self.host.clone())
                 .with_attachments(self.host.attachments.clone())
         };

@@ -14,7 +14,7 @@ use crate::state::{ArchiveTime, MAX_PATH_LENGTH, Profile, Report, State};
 use crate::store::peer_cache::CacheKey;
 use crate::types::serialization::compute_hash;
 use crate::view::ViewId;
-use crate::{BoardSet, DecodeError, Delivery, DeviceId, Time};
+use crate::{BoardSet, DecodeError, Delivery, DeviceId, Statements, Time};
 
 /// On an uplink, other devices' reports take these bytes or this fraction of the bytes received, whichever is more. A
 /// gateway's take twice the sum, since its link is the only path of its tablets.
@@ -31,6 +31,7 @@ const MIN_CLOCK_OFFSET_S: u64 = 60;
 pub struct ReportExchange {
     /// Without a name, this device sends no report of its own.
     pub device_name: Option<Arc<str>>,
+    pub compute_grant_hash: Option<fn(&Statements, DeviceId) -> u32>,
     /// Whether received reports are not stored. They are confirmed as lacking their profiles, so the peer keeps them.
     pub is_discarding: bool,
     checked_view: Option<ViewId>,
@@ -184,6 +185,8 @@ impl ReportExchange {
             archive_time: state.get_current_archive_time(),
             profile_hash: compute_hash(&profile) as u32,
             last_commit: state.find_uncovered_commit(),
+            grant_hash: (self.compute_grant_hash)
+                .map_or(0, |compute_hash| compute_hash(&inputs.view.get_statements(), state.device())),
         };
         if self.is_due(&report, inputs.get_tuning().announce.idle_report_interval_s) {
             let profile = Some(profile).filter(|_| !self.has_sent_profile(&report));
@@ -236,6 +239,7 @@ impl ReportExchange {
     fn is_due(&self, report: &Report, idle_interval_s: u64) -> bool {
         self.sent.get(&report.device).is_none_or(|sent| {
             (sent.profile_hash, sent.get_version().1) != (report.profile_hash, report.get_version().1)
+                || sent.grant_hash != report.grant_hash
                 || sent.contact_s.abs_diff(report.contact_s) >= idle_interval_s
         })
     }

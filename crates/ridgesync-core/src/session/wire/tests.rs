@@ -178,6 +178,7 @@ fn list_messages() -> Vec<Message> {
                 archive_time,
                 profile_hash: 5,
                 last_commit: None,
+                grant_hash: 0,
             },
             profile: Some(Profile {
                 name: "a".into(),

@@ -85,6 +85,7 @@ impl View {
                 archive_time: Some(archive_time),
                 profile_hash,
                 last_commit: None,
+                grant_hash: 0,
             },
             Some(profile),
         )
@@ -194,7 +195,7 @@ impl View {
             let held = boards.intersection(&touched);
             if held.is_empty() {
                 continue;
-            } else if held.iter().all(|board| self.is_forbidden_on(board, device)) {
+            } else if held.iter().all(|board| self.is_forbidden_on(board, &stored.report)) {
                 holders.unconfirmed.push(device);
                 continue;
             }
