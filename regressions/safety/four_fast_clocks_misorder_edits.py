@@ -1,6 +1,6 @@
 """Expected: of two concurrent edits from right clocks the later wins, when both show the writes of fast clocks (G8).
-Open: four clocks with falling leads have written the field, and fill its stamp. The earlier edit merges the last two
-elements. The later one, made after the last of those dates, has room and stays below it.
+Four clocks with falling leads have written the field. A build whose stamps hold only those merges the last two elements
+for the earlier edit. The later one, made after the last of those dates, has room and stays below it.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,7 @@
 //! Stamps: the times of entries, and the versions of what they write (journal/clocks.md).
 
+mod long_tails;
+
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -7,11 +9,15 @@ use std::hash::{Hash, Hasher};
 use serde::de::{Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use self::long_tails::{decode_long_tail, encode_long_tail, is_long_tail};
 use crate::Dot;
 use crate::types::serialization::compute_hash;
 
 /// A later wall clock counts as this, which leaves room for the stamps that follow.
 const MAX_WALL_S: u64 = 1 << 38;
+
+/// The most elements after the first. A clock that keeps stepping back would otherwise lengthen a stamp with each write.
+const MAX_TAIL_LENGTH: usize = 32;
 
 /// The width of the field that holds the binary logarithm of a distance in seconds.
 const LOGARITHM_BITS: u32 = 6;
@@ -30,6 +36,7 @@ pub struct Stamp {
     /// The first element: its second in the high 40 bits, and its counter in the low 24.
     head: u64,
     /// The further elements in an order-preserving prefix code, from the highest bit on. The unused bits are 0.
+    /// Elements that do not fit have the form of [`encode_long_tail`].
     tail: (u64, u64),
     /// The sequence number 0 stands for none.
     dot: Dot,
@@ -47,7 +54,10 @@ impl Eq for Stamp {}
 impl Ord for Stamp {
     #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
-        (self.head, self.tail).cmp(&(other.head, other.tail))
+        self.head.cmp(&other.head).then_with(|| match self.tail == other.tail {
+            true => Ordering::Equal,
+            false => self.compare_tails(*other),
+        })
     }
 }
 
@@ -68,7 +78,7 @@ impl Hash for Stamp {
 const NO_DOT: Dot = Dot { writer: crate::WriterId(0), sequence: 0 };
 
 /// An element of a [`Stamp`] after the first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TailElement {
     /// The seconds by which it precedes the element before it. At least 1.
     pub distance_s: u64,
@@ -225,24 +235,44 @@ impl Stamp {
 
     /// The elements after the first.
     pub(crate) fn list_tail(self) -> impl Iterator<Item = TailElement> {
-        let mut bits = self.get_tail_bits();
-        std::iter::from_fn(move || {
+        let long = is_long_tail(self.tail).then(|| decode_long_tail(self.tail));
+        let mut bits = if long.is_some() { 0 } else { self.get_tail_bits() };
+        let coded = std::iter::from_fn(move || {
             let element = (bits != 0).then(|| TailElement::decode(bits))?;
             bits <<= element.encode().1;
             Some(element)
-        })
+        });
+        coded.chain(long.into_iter().flat_map(|(prefix, last)| prefix.iter().copied().chain([last])))
     }
 
-    /// This stamp with a further `element`. `None` if that is out of range, or if the 128 bits of the tail are used up.
-    /// An element takes 23 bits at a distance of a day and 37 at 40 years, and 2 more for each bit of its counter.
+    /// This stamp with a further `element`. `None` if that is out of range, or if the tail has `MAX_TAIL_LENGTH` elements.
+    /// In the 128 bits, an element takes 23 at a distance of a day and 37 at 40 years, and 2 more for each bit of its counter.
     pub(crate) fn append(self, element: TailElement) -> Option<Self> {
         if !(1..=self.wall_s()).contains(&element.distance_s) || element.counter >> Self::COUNTER_BITS != 0 {
             return None;
         }
         let (code, width) = element.encode();
         let used_width: u32 = self.list_tail().map(|element| element.encode().1).sum();
-        let bits = self.get_tail_bits() | code << u128::BITS.checked_sub(used_width + width)?;
-        Some(Self { tail: ((bits >> 64) as u64, bits as u64), ..self.to_first_element() })
+        let tail = match u128::BITS.checked_sub(used_width + width) {
+            Some(free_width) => {
+                let bits = self.get_tail_bits() | code << free_width;
+                ((bits >> 64) as u64, bits as u64)
+            }
+            None => {
+                let prefix = Vec::from_iter(self.list_tail());
+                (prefix.len() < MAX_TAIL_LENGTH).then(|| encode_long_tail(&prefix, element))?
+            }
+        };
+        Some(Self { tail, ..self.to_first_element() })
+    }
+
+    #[cold]
+    fn compare_tails(self, other: Self) -> Ordering {
+        if !is_long_tail(self.tail) && !is_long_tail(other.tail) {
+            return self.tail.cmp(&other.tail);
+        }
+        let get_order = |element: TailElement| (std::cmp::Reverse(element.distance_s), element.counter);
+        self.list_tail().map(get_order).cmp(other.list_tail().map(get_order))
     }
 
     fn get_tail_bits(self) -> u128 {
@@ -395,6 +425,19 @@ mod tests {
         fn stamps_compare_like_lists(left in generate_times(), right in generate_times()) {
             let [left_list, right_list] = [&left, &right].map(|times_s| times_s.iter().fold(Vec::new(), follow_list));
             prop_assert_eq!(follow_all(&left).cmp(&follow_all(&right)), left_list.cmp(&right_list));
+        }
+
+        #[test]
+        fn stamps_beyond_128_bits_compare_like_lists(
+            leads_s in prop::collection::btree_set(1..40 * 365 * DAY_S, 3..MAX_TAIL_LENGTH - 1),
+            later_leads_s in prop::array::uniform2(prop::collection::vec(0..10 * 365 * DAY_S, 0..3)),
+        ) {
+            let [left, right] = later_leads_s.map(|later_leads_s| {
+                Vec::from_iter(leads_s.iter().rev().chain(&later_leads_s).map(|lead_s| NOW_S + lead_s))
+            });
+            let [left_list, right_list] = [&left, &right].map(|times_s| times_s.iter().fold(Vec::new(), follow_list));
+            prop_assert_eq!(follow_all(&left).cmp(&follow_all(&right)), left_list.cmp(&right_list));
+            prop_assert_eq!(follow_all(&left) == follow_all(&right), left_list == right_list);
         }
 
         #[test]
