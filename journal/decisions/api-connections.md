@@ -13,7 +13,8 @@ hyper cancels a request when its client ends the stream. Of 20 half-closed reque
 | Send `100 Continue` once a request with an ended stream has run for 200 ms | Chosen in 0.4.0. It wrote to the socket beside hyper, so it could land inside a pipelined response, and HTTP/1.0 needed a second trick. A closed socket answers with a reset, and a half-closed one does not. `102` was rejected because Python's `http.client` skips only 100. |
 | Always start a meeting's response early, and write spaces | A join by name learns only after its first session whether the name exists, so every client would lose the status 400. |
 | Probe with TCP urgent data, which a client's reads skip | Reasoned only: an SSH tunnel drops it, so Ctrl-C would no longer end a meeting there. |
-| Start the response early only once the client's stream has ended | Chosen. Every byte passes through hyper, and a client that half-closes and later goes away is noticed too. Such a client gets a late error with status 200. |
+| Start the response early only once the client's stream has ended | Chosen for 0.6.0. Every byte passes through hyper, but such a client got a late error with status 200. |
+| Send the first bytes of the status line, one at a time | Chosen. Every response starts with `HTTP/1.`, and hyper's copy of those is skipped. A byte is sent only after hyper has flushed, so it lands in no earlier response. The seven last for a minute, and TCP keep-alives follow. |
 
 ## JSON
 

@@ -83,6 +83,7 @@ mod tests {
 
     use super::*;
     use crate::http::cancellation::respond_while_connected;
+    use crate::http::error::ApiError;
 
     /// Returns what the server sends, and the virtual time until it closes the connection.
     async fn send_and_idle(request: &str) -> (String, Duration) {
@@ -101,7 +102,10 @@ mod tests {
     }
 
     /// Sends a request whose handler waits for the returned token, and holds a guard of the other one.
-    async fn start_pending_request(version: &str) -> (TcpStream, CancellationToken, CancellationToken) {
+    async fn start_pending_request(
+        version: &str,
+        is_failing: bool,
+    ) -> (TcpStream, CancellationToken, CancellationToken) {
         let [started, released, ended] = [(); 3].map(|()| CancellationToken::new());
         let tokens = (started.clone(), released.clone(), ended.clone());
         let router = Router::new().fallback(async move |axum::Extension(socket)| {
@@ -110,7 +114,7 @@ mod tests {
                 let _guard = ended.drop_guard();
                 started.cancel();
                 released.cancelled().await;
-                Ok(["done"])
+                if is_failing { Err(ApiError::invalid_request("done".to_owned())) } else { Ok(["done"]) }
             };
             respond_while_connected(socket, work).await
         });
@@ -133,23 +137,23 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_half_closes_gets_its_response() {
-        for version in ["1.1", "1.0"] {
-            let (mut client, released, ended) = start_pending_request(version).await;
+        for (version, status) in [("1.1", 200), ("1.0", 200), ("1.1", 400), ("1.0", 400)] {
+            let (mut client, released, ended) = start_pending_request(version, status != 200).await;
             client.shutdown().await.unwrap();
             let mut response = char::from(client.read_u8().await.unwrap()).to_string();
             sleep(Duration::from_secs(1)).await;
             assert!(!ended.is_cancelled());
             released.cancel();
             client.read_to_string(&mut response).await.unwrap();
-            assert!(response.starts_with(&format!("HTTP/{version} 200")), "{response}");
-            assert!(response.contains(r#"["done"]"#), "{response}");
+            assert!(response.starts_with(&format!("HTTP/{version} {status}")), "{response}");
+            assert!(response.contains(if status == 200 { r#"["done"]"# } else { r#""done""# }), "{response}");
         }
     }
 
     #[tokio::test]
     async fn a_client_that_closes_cancels_its_request() {
         for version in ["1.1", "1.0"] {
-            let (client, _, ended) = start_pending_request(version).await;
+            let (client, _, ended) = start_pending_request(version, false).await;
             drop(client);
             assert!(tokio::time::timeout(IDLE_TIMEOUT, ended.cancelled()).await.is_ok());
         }

@@ -1,4 +1,4 @@
-//! A client's socket, which hyper reads and writes while a handler can wait for the end of its stream.
+//! A client's socket, which hyper reads and writes while a handler can wait for the client to close it.
 
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
@@ -6,37 +6,92 @@ use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 /// Unread data keeps a socket readable, so the end of its stream is polled.
-pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Every response starts with these bytes, so they can precede its status.
+const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
+
+/// For each byte of `RESPONSE_PREFIX`, its time after the end of the client's stream. A tunnel resets only the second.
+const PROBE_TIMES_MS: [u64; RESPONSE_PREFIX.len()] = [0, 400, 1_500, 4_000, 10_000, 25_000, 60_000];
+
+/// After those bytes, keep-alives notice that the client's kernel has dropped its socket.
+const KEEP_ALIVE_TIME: Duration = Duration::from_secs(10);
+
+struct Socket {
+    stream: TcpStream,
+    output: Mutex<Output>,
+}
+
+#[derive(Default)]
+struct Output {
+    /// The bytes of `RESPONSE_PREFIX` that were sent ahead of the next response.
+    probe_length: usize,
+    /// Whether hyper may have further bytes of an earlier response.
+    is_unflushed: bool,
+}
 
 /// The stream that hyper owns.
-pub(super) struct SharedSocket(Arc<TcpStream>);
+pub(super) struct SharedSocket(Arc<Socket>);
 
-/// A request extension that observes the client's socket, and can neither read nor write it.
+/// A request extension that observes the client's socket.
 #[derive(Clone, Default)]
-pub(super) struct SocketObserver(Weak<TcpStream>);
+pub(super) struct SocketObserver(Weak<Socket>);
 
 impl SharedSocket {
     pub(super) fn new(stream: TcpStream) -> (Self, SocketObserver) {
-        let stream = Arc::new(stream);
-        let observer = SocketObserver(Arc::downgrade(&stream));
-        (Self(stream), observer)
+        let socket = Arc::new(Socket { stream, output: Mutex::default() });
+        let observer = SocketObserver(Arc::downgrade(&socket));
+        (Self(socket), observer)
     }
 }
 
 impl SocketObserver {
-    /// Returns once the client has closed the connection or its sending side. Only a write can tell those apart.
-    pub(super) async fn wait_for_end_of_stream(&self) {
-        let Some(stream) = self.0.upgrade() else { return std::future::pending().await };
+    /// Returns once the client has closed the connection. Only a write tells that from a close of its sending side, so this
+    /// sends the first bytes of the response, which a closed socket answers with a reset.
+    pub(super) async fn wait_for_close(&self) {
+        let Some(socket) = self.0.upgrade() else { return std::future::pending().await };
+        socket.wait_for_end_of_stream().await;
+        let keep_alive = TcpKeepalive::new().with_time(KEEP_ALIVE_TIME);
+        let _ = SockRef::from(&socket.stream).set_tcp_keepalive(&keep_alive);
+        let start = Instant::now();
+        // A socket that was reset has no peer.
+        while socket.send_probe(start.elapsed()).is_ok() && socket.stream.peer_addr().is_ok() {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}
+
+impl Socket {
+    async fn wait_for_end_of_stream(&self) {
         loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            if !stream.ready(Interest::READABLE).await.is_ok_and(|readiness| !readiness.is_read_closed()) {
+            if !self.stream.ready(Interest::READABLE).await.is_ok_and(|readiness| !readiness.is_read_closed())
+            {
                 return;
             }
         }
+    }
+
+    /// Sends the next byte of `RESPONSE_PREFIX`, if that is due `elapsed` after the end of the client's stream.
+    fn send_probe(&self, elapsed: Duration) -> io::Result<()> {
+        let mut output = self.output.lock();
+        let index = output.probe_length;
+        let is_due =
+            PROBE_TIMES_MS.get(index).is_some_and(|&due_ms| elapsed >= Duration::from_millis(due_ms));
+        if is_due && !output.is_unflushed {
+            match self.stream.try_write(&RESPONSE_PREFIX[index..=index]) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                result => output.probe_length += result?,
+            }
+        }
+        Ok(())
     }
 }
 
@@ -47,8 +102,8 @@ impl AsyncRead for SharedSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.poll_read_ready(context))?;
-            match self.0.try_read_buf(buffer) {
+            ready!(self.0.stream.poll_read_ready(context))?;
+            match self.0.stream.try_read_buf(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result.map(drop)),
             }
@@ -66,9 +121,16 @@ impl AsyncWrite for SharedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        let mut output = self.0.output.lock();
+        output.is_unflushed = true;
+        if output.probe_length > 0 {
+            let skipped_length = output.probe_length.min(slices.iter().map(|slice| slice.len()).sum());
+            output.probe_length -= skipped_length;
+            return Poll::Ready(Ok(skipped_length));
+        }
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_write_vectored(slices) {
+            ready!(self.0.stream.poll_write_ready(context))?;
+            match self.0.stream.try_write_vectored(slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -80,10 +142,11 @@ impl AsyncWrite for SharedSocket {
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.0.output.lock().is_unflushed = false;
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(socket2::SockRef::from(&*self.0).shutdown(std::net::Shutdown::Write))
+        Poll::Ready(SockRef::from(&self.0.stream).shutdown(std::net::Shutdown::Write))
     }
 }
