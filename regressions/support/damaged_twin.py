@@ -255,7 +255,8 @@ def index_by_id(alerts):
 
     The acknowledgements of other devices' alerts return like received entries, so `read_boards` has them.
     """
-    alerts = [alert | ({} if alert["is_own"] else {"acknowledged_by": None}) for alert in alerts]
+    unknown = {"acknowledged_by": None, "acknowledged_by_devices": None}
+    alerts = [alert | ({} if alert["is_own"] else unknown) for alert in alerts]
     values = {f"{alert['id']}.{key}": value for alert in alerts for key, value in alert.items()}
     values = {key: value for key, value in values.items() if not (key.endswith("is_archived") and value)}
     return {"alerts": [alert["id"] for alert in alerts], **values}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ridgesync_core::{AlertId, AlertInfo, BoardId};
+use ridgesync_core::{AlertId, AlertInfo, BoardId, DeviceId};
 use tokio::sync::Mutex;
 
 use crate::cancellation::Cancellation;
@@ -36,6 +36,10 @@ pub struct AlertInfo {
     pub is_sender_revoked: bool,
     /// Only for a subscription: the device no longer lists the alert, so it cannot be acknowledged.
     pub is_removed: bool,
+    /// The index of the sender, since names need not be unique.
+    pub device: DeviceId,
+    /// The indexes of the devices in `acknowledged_by`, in the same order.
+    pub acknowledged_by_devices: Vec<DeviceId>,
 }
 
 #[uniffi::export]

@@ -177,6 +177,8 @@ pub struct ReplicaStatus {
     unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that this tablet stores, and that no archive is known to store.
     undelivered_count: u64,
+    /// Alerts of other devices that this tablet stores, and that no archive is known to store.
+    undelivered_alert_count: u64,
     /// The Unix time up to which the active boards have everything that an archive had. `null` on an archive.
     current_as_of_s: Option<u64>,
     /// Boards that were created here after the last meeting, so that no peer knows them.
@@ -220,10 +222,14 @@ pub struct Alert {
     text: String,
     /// The name of the sender.
     device_name: String,
+    /// Its index, since names need not be unique.
+    device: u32,
     /// The sender's clock, in Unix seconds. It can be wrong.
     sent_at_s: u64,
     /// The names of the devices whose acknowledgements have arrived and that are not revoked, sorted.
     acknowledged_by: Vec<String>,
+    /// Their indexes, in the same order.
+    acknowledged_by_devices: Vec<u32>,
     /// The same for the revoked devices. It is omitted if empty.
     #[schema(required = false)]
     acknowledged_by_revoked: Vec<String>,

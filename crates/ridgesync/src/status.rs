@@ -92,6 +92,14 @@ pub struct TransactionHolders {
     pub shown: Vec<String>,
     /// The others, which may show it or not.
     pub unconfirmed: Vec<String>,
+    /// The indexes of the devices in `shown`, in the same order, since names need not be unique.
+    #[serde(default)]
+    #[schema(value_type = Vec<u32>)]
+    pub shown_devices: Vec<DeviceId>,
+    /// The same for `unconfirmed`.
+    #[serde(default)]
+    #[schema(value_type = Vec<u32>)]
+    pub unconfirmed_devices: Vec<DeviceId>,
     /// Where its tasks are now. The holders of those boards are listed too.
     pub tasks: Vec<TaskLocation>,
     /// `false` if devices may report to another archive, or this one lacks transactions. More devices can then be holders.

@@ -9,7 +9,8 @@
 | A task's move was at the end of a message of 2,900 px. | The message quoted both values of a long note first. | The move comes first, and long values stay beside their editor. | `names.test.js` |
 | Conflicts and histories named items by id. | Operations carry no titles. | The console reads each item, or its history if it has left the board. | `names.test.js` |
 | Two boards or devices with one name looked the same. | Only the board lists added an id. | Sentences, All items, Status and Fleet add the id or index too. | `names.test.js` |
-
-Alerts and "Who has it?" get only names from the API, so they still cannot tell two devices with one name apart.
+| Alerts and "Who has it?" showed two devices with one name alike. | The API gave only names. | Alerts and holders also have the indexes. | `names.test.js` |
+| "crew is 12" omitted tasks whose text reads 12. | The console sent a number without `coerce_text`. | Conditions and a board's filter send it. | `query-view.test.js` |
+| The header was green while the device held another's unarchived alert. | The status counted only its own. | It has `undelivered_alert_count`. | `alert-delivery.test.js` |
 
 **Cost.** A page of history or conflicts makes one or two requests for each other item that it names, for at most 200 items. Not measured.

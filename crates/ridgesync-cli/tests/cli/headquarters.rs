@@ -63,17 +63,21 @@ fn contacts_lists_the_tablets_behind_a_gateway() {
 fn holders_confirms_a_tablet_only_after_its_report_has_arrived() {
     let camp = Camp::start();
     let order = camp.archive.run_json(&["item", "set", "hose", "status=return"]);
+    let [engine, hotshots] =
+        [&camp.engine, &camp.hotshots].map(|tablet| tablet.run_json(&["status"])["device"].take());
     let command = ["holders", order["id"].as_str().unwrap()];
     camp.use_uplink();
     camp.engine.sync_with(&camp.gateway);
     assert_eq!(
         camp.archive.run_json(&command),
-        json!({"shown": [], "unconfirmed": ["engine-12", "hotshots"], "tasks": [], "is_complete": true})
+        json!({"shown": [], "unconfirmed": ["engine-12", "hotshots"], "tasks": [], "is_complete": true,
+            "shown_devices": [], "unconfirmed_devices": [engine, hotshots]})
     );
     camp.use_uplink();
     assert_eq!(
         camp.archive.run_json(&command),
-        json!({"shown": ["engine-12"], "unconfirmed": ["hotshots"], "tasks": [], "is_complete": true})
+        json!({"shown": ["engine-12"], "unconfirmed": ["hotshots"], "tasks": [], "is_complete": true,
+            "shown_devices": [engine], "unconfirmed_devices": [hotshots]})
     );
     let text = camp.archive.run(&command);
     let rows: Vec<_> =

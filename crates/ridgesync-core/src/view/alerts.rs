@@ -18,10 +18,16 @@ pub struct AlertInfo {
     pub text: String,
     /// The name of the sender.
     pub device_name: String,
+    /// Its index, since names need not be unique.
+    #[serde(default)]
+    pub device: DeviceId,
     /// The sender's clock, in Unix seconds. It can be wrong.
     pub sent_at_s: u64,
     /// The names of the devices whose acknowledgements have arrived and that are not revoked, sorted.
     pub acknowledged_by: Vec<String>,
+    /// Their indexes, in the same order.
+    #[serde(default)]
+    pub acknowledged_by_devices: Vec<DeviceId>,
     /// The same for the revoked devices. A replacement with such a name may not have seen the alert.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub acknowledged_by_revoked: Vec<String>,
@@ -134,7 +140,13 @@ impl View {
         count_unarchived(self.0.alerts().list_sent_threads(self.0.device()), None)
     }
 
-    /// The same for its acknowledgements.
+    /// The same for the alerts of other devices that this tablet stores, on any board.
+    pub fn count_undelivered_alerts(&self) -> u64 {
+        let threads = self.0.alerts().list_threads(0).take_while(|_| !self.0.role().is_archive());
+        count_unarchived(threads.filter(|thread| thread.id().sender() != self.0.device()), None)
+    }
+
+    /// The same for this device's acknowledgements.
     pub fn count_unarchived_acknowledgements(&self) -> u64 {
         let threads = self.0.alerts().list_threads(0).take_while(|_| !self.0.role().is_archive());
         count_unarchived(threads, Some(self.0.device()))
@@ -157,20 +169,23 @@ impl View {
     fn describe_alert(&self, thread: &Thread) -> Option<AlertInfo> {
         let (log, content, sender) = (self.0.alerts(), thread.content()?, thread.id().sender());
         let acknowledgers = thread.list_records(0).iter().filter_map(|record| record.acknowledger);
-        let list_names = |is_revoked: bool| {
+        let list_acknowledgers = |is_revoked: bool| -> (Vec<_>, Vec<_>) {
             let devices = acknowledgers.clone().filter(|device| self.is_revoked(*device) == is_revoked);
-            let mut names = Vec::from_iter(devices.map(|device| describe_device(log, device)));
-            names.sort_unstable();
-            names
+            let mut named = Vec::from_iter(devices.map(|device| (describe_device(log, device), device)));
+            named.sort_unstable();
+            named.into_iter().unzip()
         };
+        let (acknowledged_by, acknowledged_by_devices) = list_acknowledgers(false);
         Some(AlertInfo {
             id: thread.id(),
             boards: content.boards.iter().collect(),
             text: self.present_text(&content.text)?,
             device_name: describe_device(log, sender),
+            device: sender,
             sent_at_s: content.sent_at_s,
-            acknowledged_by: list_names(false),
-            acknowledged_by_revoked: list_names(true),
+            acknowledged_by,
+            acknowledged_by_devices,
+            acknowledged_by_revoked: list_acknowledgers(true).0,
             is_own: sender == self.0.device(),
             is_acknowledged: thread.find_record(Some(self.0.device())).is_some(),
             is_archived: thread.find_record(None)?.archive.is_some(),

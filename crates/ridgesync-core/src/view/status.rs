@@ -54,6 +54,9 @@ pub struct ReplicaStatus {
     pub unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that this tablet stores, and that no archive is known to store.
     pub undelivered_count: u64,
+    /// Alerts of other devices that this tablet stores, and that no archive is known to store.
+    #[serde(default)]
+    pub undelivered_alert_count: u64,
     /// See [`View::get_current_as_of_s`].
     pub current_as_of_s: Option<u64>,
     /// Boards that were created here, and whose names no peer is known to have.
@@ -133,6 +136,7 @@ impl View {
             custody_bytes: state.counters().custody_bytes(),
             unforwarded_count: state.custody().collect_unforwarded().count_dots(),
             unarchived_count: self.count_unarchived(),
+            undelivered_alert_count: self.count_undelivered_alerts(),
             unarchived_alert_count: self.count_unarchived_alerts(),
             unarchived_acknowledgement_count: self.count_unarchived_acknowledgements(),
             unshared_board_count: state.directory().unshared_boards().len() as u64,

@@ -15,6 +15,9 @@ import {
 import { formatCount, formatTime, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 import { showNotice } from "./notices.js";
+import { getDeviceName, pairDevices } from "./status.js";
+
+/** @import {NamedDevice} from "./status.js" */
 
 /**
  * @typedef {object} Alert
@@ -22,8 +25,10 @@ import { showNotice } from "./notices.js";
  * @property {string[]} boards
  * @property {string} text
  * @property {string} device_name
+ * @property {number} device
  * @property {number} sent_at_s
  * @property {string[]} acknowledged_by
+ * @property {number[]} acknowledged_by_devices
  * @property {string[]} [acknowledged_by_revoked]
  * @property {boolean} is_own
  * @property {boolean} is_acknowledged
@@ -48,6 +53,8 @@ export class AlertView {
   /** @type {Map<string, number>} For each unacknowledged alert, the index of the refresh that first listed it. */
   #arrivalIndexes = new Map();
   #refreshCount = 0;
+  /** @type {NamedDevice[]} The senders and acknowledgers of the loaded alerts, each once. */
+  #devices = [];
   #requestRefresh;
 
   /** @param {() => void} requestRefresh */
@@ -65,6 +72,8 @@ export class AlertView {
     ]);
     const shown = [...new Set([...this.#findLastArrival(open), ...open.slice(-BANNER_ALERT_COUNT).reverse()])];
     const getBoardName = await loadBoardNames([...shown, ...(all?.alerts ?? [])].flatMap(listNamedBoards));
+    const devices = [...open, ...(all?.alerts ?? [])].flatMap((alert) => [alert, ...listAcknowledgers(alert)]);
+    this.#devices = [...new Map(devices.map((named) => [named.device, named])).values()];
     this.#renderBanner(shown, open, getBoardName);
     if (all) this.#renderList(all, getBoardName);
   }
@@ -106,7 +115,7 @@ export class AlertView {
 
   /** @param {AlertList} list @param {(board: string) => string} getBoardName */
   #renderList({ alerts, total_count: totalCount }, getBoardName) {
-    const rows = [...alerts].reverse().map((alert) => this.#createRow(alert, getBoardName, describeDelivery(alert)));
+    const rows = [...alerts].reverse().map((alert) => this.#createRow(alert, getBoardName, describeDelivery(alert, this.#devices)));
     const showMore = () => {
       this.#listedCount += PAGE_ALERT_COUNT;
       this.#requestRefresh();
@@ -118,7 +127,7 @@ export class AlertView {
   /** @param {Alert} alert @param {(board: string) => string} getBoardName @param {string[]} details @returns {HTMLElement} */
   #createRow(alert, getBoardName, details) {
     const text = createElement("p", { className: "title", dir: "auto" }, alert.text);
-    const lines = [describeOrigin(alert, getBoardName), ...details].map((line) => createParagraph(line));
+    const lines = [describeOrigin(alert, getBoardName, this.#devices), ...details].map((line) => createParagraph(line));
     const row = createElement("div", { className: "row" }, createElement("div", {}, text, ...lines));
     if (!alert.is_own && !alert.is_acknowledged)
       row.append(createButton("Acknowledge", () => this.#acknowledge(alert)));
@@ -148,23 +157,29 @@ function listNamedBoards({ boards }) {
   return sorted.slice(0, MAX_NAMED_BOARD_COUNT);
 }
 
-/** @param {Alert} alert @param {(board: string) => string} getBoardName */
-function describeOrigin(alert, getBoardName) {
+/** @param {Alert} alert @param {(board: string) => string} getBoardName @param {NamedDevice[]} devices */
+function describeOrigin(alert, getBoardName, devices) {
   const otherCount = alert.boards.length - MAX_NAMED_BOARD_COUNT;
   const boards = listNamedBoards(alert).map(getBoardName).join(", ");
-  const sender = isolateText(alert.device_name) + (alert.is_sender_revoked ? " (revoked: check this alert)" : "");
+  const sender = getDeviceName(alert, devices) + (alert.is_sender_revoked ? " (revoked: check this alert)" : "");
   return `From ${sender} to ${boards}${otherCount > 0 ? ` and ${otherCount} more` : ""}, ${formatTime(alert.sent_at_s)}`;
 }
 
 /** @param {Alert} alert */
-function describeDelivery({ acknowledged_by: names, acknowledged_by_revoked: revokedNames = [], is_archived }) {
-  const joinNames = (/** @type {string[]} */ list) => list.map(isolateText).join(", ");
+function listAcknowledgers(alert) {
+  return pairDevices(alert.acknowledged_by, alert.acknowledged_by_devices);
+}
+
+/** @param {Alert} alert @param {NamedDevice[]} devices */
+function describeDelivery(alert, devices) {
+  const names = listAcknowledgers(alert).map((device) => getDeviceName(device, devices));
+  const revokedNames = (alert.acknowledged_by_revoked ?? []).map(isolateText);
   return [
-    names.length > 0 && `Acknowledged by ${names.length}: ${joinNames(names)}`,
+    names.length > 0 && `Acknowledged by ${names.length}: ${names.join(", ")}`,
     revokedNames.length > 0 &&
-      `Acknowledged by ${formatCount(revokedNames.length, "revoked device")}: ${joinNames(revokedNames)}. A replacement may not have seen it.`,
+      `Acknowledged by ${formatCount(revokedNames.length, "revoked device")}: ${revokedNames.join(", ")}. A replacement may not have seen it.`,
     names.length + revokedNames.length === 0 && "No acknowledgement has arrived.",
-    !is_archived && "No archive is known to have it.",
+    !alert.is_archived && "No archive is known to have it.",
   ].filter((line) => line !== false);
 }
 

@@ -3,11 +3,12 @@
 import { getJson } from "./api.js";
 import { loadBoardNames } from "./directory.js";
 import { createElement, createParagraph } from "./dom.js";
-import { formatCount, isolateText } from "./format.js";
+import { formatCount } from "./format.js";
 import { createLoadingElement, Form } from "./forms.js";
+import { getDeviceName, pairDevices } from "./status.js";
 
 /** @import {Change} from "./history.js" */
-/** @typedef {{shown: string[], unconfirmed: string[], tasks: {item: string, board: string}[], is_complete: boolean}} Holders */
+/** @typedef {{shown: string[], unconfirmed: string[], shown_devices: number[], unconfirmed_devices: number[], tasks: {item: string, board: string}[], is_complete: boolean}} Holders */
 
 /**
  * Lists the devices that store the tasks of `change` where they are now. Without a task, it lists those of its boards.
@@ -38,7 +39,13 @@ function removeSuffix(id) {
 }
 
 /** @param {Holders} holders @param {string} boardName @param {string} location */
-function describeHolders({ shown, unconfirmed, is_complete: isComplete }, boardName, location) {
+function describeHolders(holders, boardName, location) {
+  const lists = [
+    pairDevices(holders.shown, holders.shown_devices),
+    pairDevices(holders.unconfirmed, holders.unconfirmed_devices),
+  ];
+  const [devices, isComplete] = [lists.flat(), holders.is_complete];
+  const [shown, unconfirmed] = lists.map((list) => list.map((device) => getDeviceName(device, devices)));
   const hasHolder = shown.length + unconfirmed.length > 0;
   const count = `${isComplete ? "" : "at least "}${formatCount(unconfirmed.length, "device")}`;
   const summary = hasHolder ? "These are the devices that have" : "No device has";
@@ -59,6 +66,6 @@ function createSection(title, names) {
     "section",
     {},
     createElement("h3", {}, title),
-    createParagraph(names.map(isolateText).join(", ")),
+    createParagraph(names.join(", ")),
   );
 }

@@ -41,7 +41,7 @@ export class ItemList {
   /** Loads the current page, and returns the function that renders it. @param {Board} board @param {ItemQuery} query */
   async loadPage(board, query) {
     const range = { kind: this.#kind, offset: this.pageIndex * PAGE_SIZE, limit: PAGE_SIZE, include_count: true };
-    const page = await listItems(board.id, { ...query, ...range });
+    const page = await listItems(board.id, { ...query, ...range, coerce_text: true });
     const pendingTasks = Object.entries(page.pending ?? {});
     const getBoardName = await loadBoardNames(pendingTasks.flatMap(([, task]) => task.waiting_for));
     const rows = [

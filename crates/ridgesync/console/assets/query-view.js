@@ -94,6 +94,7 @@ export class QueryView {
   #buildQuery() {
     return {
       where: this.#conditions.flatMap(expandCondition),
+      coerce_text: true,
       search: getInput("query-search").value,
       limit: MAX_ROW_COUNT,
       include_tags: true,

@@ -99,6 +99,11 @@ function describeDelivery(status) {
     return { className: "failure", textContent: `${formatCount(status.missing_count, "edit")} missing here` };
   const unsent = [describeUnarchivedAlerts(status), describeUnforwardedEdits(status)].filter(Boolean);
   if (unsent.length) return { className: "warning", textContent: unsent.join("; ") };
+  if (status.undelivered_alert_count)
+    return {
+      className: "warning",
+      textContent: `Holds ${formatCount(status.undelivered_alert_count, "alert")} for an archive`,
+    };
   if (status.attachments.unarchived_count)
     return {
       className: "warning",
@@ -178,9 +183,9 @@ function createWarning(text) {
 /** @param {Session} session */
 function createSessionRow(session) {
   const progress = createElement("progress", { max: session.expected_entries || 1, value: session.entries_received });
-  const activity = session.is_complete ? "live" : progress;
+  const activity = session.is_complete && session.is_current ? "live" : progress;
   return createRow(
-    isolateText(session.peer_name),
+    getDeviceName({ device: session.peer, device_name: session.peer_name }),
     [`${session.address}, ${formatTraffic(session)}`],
     session.is_silent ? "not answering" : activity,
   );

@@ -6,11 +6,13 @@ import { formatCount, isolateText, setNodeTime } from "./format.js";
 /**
  * @typedef {object} Session
  * @property {number} peer
+ * @property {number} peer
  * @property {string} peer_name
  * @property {string} address
  * @property {"sync" | "peer" | "discovered" | "accepted"} kind
  * @property {number} duration_ms
  * @property {boolean} is_complete
+ * @property {boolean} is_current
  * @property {boolean} is_silent
  * @property {number} entries_received
  * @property {number} expected_entries
@@ -38,6 +40,7 @@ import { formatCount, isolateText, setNodeTime } from "./format.js";
  * @property {number} unforwarded_count
  * @property {number} unarchived_count
  * @property {number} unarchived_alert_count
+ * @property {number} undelivered_alert_count
  * @property {number} unarchived_acknowledgement_count
  * @property {{unarchived_count: number}} attachments
  * @property {number} unshared_board_count
@@ -68,12 +71,24 @@ export function getStatus() {
   return latestStatus;
 }
 
-/** A name that another known device has too is followed by the index. @param {{device: number, device_name?: string | null}} author */
-export function getDeviceName({ device, device_name: givenName }) {
+/** @typedef {{device: number, device_name?: string | null}} NamedDevice */
+
+/**
+ * A name that another known device has too is followed by the index.
+ * @param {NamedDevice} author @param {NamedDevice[]} others Devices that the status may not name.
+ */
+export function getDeviceName({ device, device_name: givenName }, others = []) {
   const names = latestStatus?.device_names ?? {};
   const name = givenName ?? names[device] ?? `device ${device}`;
-  const isShared = Object.entries(names).some(([index, other]) => other === name && Number(index) !== device);
+  const isShared =
+    Object.entries(names).some(([index, other]) => other === name && Number(index) !== device) ||
+    others.some((other) => other.device_name === name && other.device !== device);
   return isolateText(name) + (isShared ? ` (#${device})` : "");
+}
+
+/** Pairs two lists of the API. @param {string[]} names @param {number[]} indexes @returns {NamedDevice[]} */
+export function pairDevices(names, indexes) {
+  return indexes.map((device, position) => ({ device, device_name: names[position] }));
 }
 
 /** Returns "" if an archive has all. @param {Pick<Status, "unarchived_alert_count" | "unarchived_acknowledgement_count">} counts */

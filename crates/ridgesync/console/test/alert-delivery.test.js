@@ -100,6 +100,18 @@ test("an alert and its acknowledgement are warnings until an archive has them", 
   assertClean();
 });
 
+test("the header warns while the device holds another's alert that no archive has", async (context) => {
+  const { sender, reader, others, board, page, assertClean } = await openCrew(context, "hq");
+  await reader.syncWith(others[0]);
+  await page.locator("#delivery-state.success").waitFor();
+  await sender.request("POST", "/v1/alerts", { boards: [board], text: "MAYDAY" });
+  await reader.syncWith(sender);
+  await page.locator("#delivery-state.warning").getByText("Holds 1 alert for an archive").waitFor();
+  await reader.syncWith(others[0]);
+  await page.locator("#delivery-state.success").waitFor();
+  assertClean();
+});
+
 test("an alert that the node did not send is not reported as saved", async (context) => {
   const { sender, board, senderPage: page } = await openCrew(context);
   await fillAlertForm(page, "Wind shift");

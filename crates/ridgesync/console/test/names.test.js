@@ -64,6 +64,40 @@ test("boards, items and devices with equal names are told apart", async (context
   assertClean();
 });
 
+test("alerts and holders tell devices with one name apart", async (context) => {
+  const [archive, reader, ...engines] = await startDevices(context, "hq", "reader", "engine-12", "engine-12");
+  const { page: archivePage } = await openConsole(context, archive);
+  const board = await createBoard(archivePage, "Camp");
+  const order = await archive.request("POST", "/v1/alerts", { boards: [board], text: "Withdraw" });
+  const labels = [];
+  for (const [index, engine] of engines.entries()) {
+    await engine.syncWith(archive, [board]);
+    await engine.request("POST", `/v1/alerts/${order.id}/ack`);
+    await engine.request("POST", "/v1/alerts", { boards: [board], text: `Report ${index}` });
+    await engine.syncWith(archive);
+    labels.push(`engine-12 (#${(await engine.request("GET", "/v1/status")).device})`);
+  }
+
+  // The reader has met neither device.
+  await reader.syncWith(archive, [board]);
+  const { page, assertClean } = await openConsole(context, reader);
+  for (const [index, label] of labels.entries())
+    await findRow(page, `Report ${index}`).getByText(`From ${label} to Camp`).waitFor();
+  await page.locator("#alerts-tab").tap();
+  for (const label of labels) await page.getByText("Acknowledged by 2:").filter({ hasText: label }).waitFor();
+  assertClean();
+
+  for (const alert of (await archive.request("GET", "/v1/alerts?unacknowledged=true")).alerts)
+    await archive.request("POST", `/v1/alerts/${alert.id}/ack`);
+  await createItem(archivePage, "task", { Title: "Scout" });
+  await engines[0].syncWith(archive);
+  await tapButton(archivePage, "Edit");
+  await tapButton(archivePage, "History");
+  await tapButton(archivePage, "Who has it?");
+  await archivePage.locator("section", { hasText: "Known to show it: 1 device" }).getByText(labels[0]).waitFor();
+  await archivePage.locator("section", { hasText: "Not confirmed: 2 devices" }).getByText(labels[1]).waitFor();
+});
+
 test("a move is in view beside a long note that another client has changed", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
   const { page } = await openConsole(context, device);

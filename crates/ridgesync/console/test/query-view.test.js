@@ -151,6 +151,34 @@ test("a condition reads each spelling of a number, and names the order of a text
   assertClean();
 });
 
+test("a condition on a number also selects text that shows it", async (context) => {
+  const [device] = await startDevices(context, "engine-12");
+  const { page, assertClean } = await openConsole(context, device);
+  const board = await createBoard(page, "Camp");
+  const crews = { Number: 12, Other: "7", Text: "12" };
+  for (const [title, crew] of Object.entries(crews))
+    await device.commit({ op: "create", board, item: title, fields: { title, crew } });
+  await tapButton(page, "Sort and filter");
+  await page.getByLabel("Filter by").selectOption("crew");
+  await page.getByLabel("With the value").selectOption({ value: '{"crew":12}' });
+  await submitForm(page);
+  await findRow(page, "Other").waitFor({ state: "detached" });
+  for (const title of ["Number", "Text"]) await findRow(page, title).waitFor();
+
+  await tapButton(page, "All items");
+  for (const [comparison, value, ...expectedTitles] of [
+    ["is", "12", "Number", "Text"],
+    ["is not", "12", "Other"],
+    ["is more than", "9", "Number", "Text"],
+  ]) {
+    await page.getByText("3 matching items.").waitFor();
+    await (await attemptCondition(page, "crew", comparison, value)).waitFor({ state: "detached" });
+    await waitForTitles(page, ["Camp", ...expectedTitles]);
+    await tapButton(page, `Remove condition: crew ${comparison} ${value}`);
+  }
+  assertClean();
+});
+
 test("seven visible windows stay current, also after the one with the streams has closed", async (context) => {
   const [device] = await startDevices(context, "engine-12");
   const { page, assertClean } = await openConsole(context, device);

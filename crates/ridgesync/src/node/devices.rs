@@ -48,18 +48,24 @@ impl Node {
             let view = access.present_text_only(published.view.clone());
             view.list_board_holders(&published.reader, transaction, board)
         });
-        let list_names = |devices: Vec<DeviceId>| {
-            let mut names: Vec<_> = devices.into_iter().map(|device| self.describe_device(device)).collect();
-            names.sort_unstable();
-            names
+        let sort_by_name = |devices: Vec<DeviceId>| -> (Vec<_>, Vec<_>) {
+            let mut named =
+                Vec::from_iter(devices.into_iter().map(|device| (self.describe_device(device), device)));
+            named.sort_unstable();
+            named.into_iter().unzip()
         };
         let is_complete = {
             let view = self.view();
             view.list_met_archives().next().is_none() && !view.lacks_archived_entries()
         };
-        Ok(read.await?.map(|holders| TransactionHolders {
-            shown: list_names(holders.shown),
-            unconfirmed: list_names(holders.unconfirmed),
+        let Some(holders) = read.await? else { return Ok(None) };
+        let (shown, shown_devices) = sort_by_name(holders.shown);
+        let (unconfirmed, unconfirmed_devices) = sort_by_name(holders.unconfirmed);
+        Ok(Some(TransactionHolders {
+            shown,
+            unconfirmed,
+            shown_devices,
+            unconfirmed_devices,
             tasks: holders.tasks.into_iter().map(|(item, board)| TaskLocation { item, board }).collect(),
             is_complete,
         }))

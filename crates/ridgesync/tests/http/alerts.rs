@@ -28,6 +28,7 @@ fn an_alert_crosses_a_relay_and_its_sender_sees_the_acknowledgement() {
     let expected = json!({
         "id": id, "boards": [board], "text": "Evacuate <b>now</b>", "device_name": "dispatcher", "sent_at_s": null,
         "acknowledged_by": ["crew"], "is_own": true, "is_acknowledged": false, "is_archived": false, "is_sender_revoked": false,
+        "device": dispatcher.node.info().device, "acknowledged_by_devices": [crew.node.info().device],
     });
     assert_eq!(alert, expected);
 }
