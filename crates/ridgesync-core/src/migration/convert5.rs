@@ -326,6 +326,7 @@ impl From<store5::StateTransfer> for StateTransfer {
 impl From<store5::Age> for ArchiveTime {
     fn from(stored: store5::Age) -> Self {
         Self {
+            disconnected_s: 0,
             archive: stored.archive,
             run: Default::default(),
             time_s: stored.time_s,

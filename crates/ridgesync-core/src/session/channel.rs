@@ -16,7 +16,7 @@ use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
 use super::work::{Work, WorkPermit};
 use crate::codec::{Lexicon, References, StreamContext};
-use crate::state::State;
+use crate::state::{ArchiveTime, State};
 use crate::store::StoreReader;
 use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Time, Tuning, View};
 
@@ -32,6 +32,11 @@ pub(super) struct Inputs<'a> {
 }
 
 impl Inputs<'_> {
+    /// On an archive, adds to its `archive_time` for how long it has been cut off from another.
+    pub fn add_disconnection(&self, archive_time: ArchiveTime) -> ArchiveTime {
+        archive_time.with_disconnection(self.hub.find_archive_disconnection_s(self.view, self.now))
+    }
+
     /// Whether an earlier session of this device has a working uplink to an archive, as this one has.
     pub fn is_standby(&self) -> bool {
         self.hub.lock_scheduler().is_standby(self.hub.id, self.now.monotonic_ms)

@@ -622,6 +622,9 @@ impl Components {
         {
             confirm_upload(inputs, channel);
         }
+        if config.is_peer_archive && state.role().is_archive() && channel.lifecycle.is_complete() {
+            inputs.hub.record_archive_contact(config.peer, channel.link.get_last_received_ms());
+        }
         let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);
         let is_due = |(met_s, count): (u64, u32)| {
             met_s.abs_diff(now.wall_s) >= inputs.get_tuning().meeting.record_interval_s || count != name_count

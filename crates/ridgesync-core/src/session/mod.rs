@@ -91,6 +91,9 @@ impl Session {
     /// A session that is polled sends something at least this often.
     pub const MAX_KEEP_ALIVE_INTERVAL_MS: u64 = LinkDurations::DEFAULT.idle_keep_alive_interval_ms;
 
+    /// After this long without a byte, a keep-alive is 10 s late, and the link counts as silent.
+    pub const MIN_REPORTED_SILENCE_MS: u64 = Self::MAX_KEEP_ALIVE_INTERVAL_MS + 10_000;
+
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);

@@ -96,7 +96,13 @@ mod tests {
         );
         let create_time = |time_s| {
             (
-                ArchiveTime { archive: DeviceId(0), run: RunId::default(), time_s, entry_count: 0 },
+                ArchiveTime {
+                    archive: DeviceId(0),
+                    run: RunId::default(),
+                    time_s,
+                    entry_count: 0,
+                    disconnected_s: 0,
+                },
                 DotSet::new(),
             )
         };

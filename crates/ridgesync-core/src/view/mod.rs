@@ -197,7 +197,7 @@ impl View {
             .count_dots()
     }
 
-    /// The Unix time up to which the active boards have everything that an archive had. It is `None` on an archive.
+    /// The Unix time up to which the active boards have everything that the archives had. It is `None` on an archive.
     pub fn get_current_as_of_s(&self) -> Option<u64> {
         self.0.get_current_archive_time()?.get_shown_time_s()
     }

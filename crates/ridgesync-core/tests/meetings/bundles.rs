@@ -13,7 +13,7 @@ impl Fleet {
     fn export_bundle(&mut self, device: usize, boards: &str) -> Vec<u8> {
         let (boards, replica) = (self.select_boards(boards), &mut self.replicas[device]);
         apply_deliveries(replica, replica.view().prepare_bundle(), self.now).unwrap();
-        replica.view().export_bundle(replica.store(), &boards, self.now).unwrap().0
+        replica.view().export_bundle(replica.store(), &boards, &Default::default(), self.now).unwrap().0
     }
 
     fn import_bundle(&mut self, device: usize, bundle: &[u8]) -> BundleOutcome {
@@ -32,7 +32,7 @@ impl Fleet {
         let replica = &self.replicas[device];
         replica
             .view()
-            .export_bundle(replica.store(), &BoardSet::default(), self.now)
+            .export_bundle(replica.store(), &BoardSet::default(), &Default::default(), self.now)
             .unwrap()
             .1
             .transaction_count
@@ -179,7 +179,14 @@ fn only_active_boards_are_exported() {
     let mut fleet = Fleet::new(&["*", "a", "bc"]);
     fleet.change_replica_set(1, "b", "");
     let replica = &fleet.replicas[1];
-    let export = |name| replica.view().export_bundle(replica.store(), &fleet.select_boards(name), fleet.now);
+    let export = |name| {
+        replica.view().export_bundle(
+            replica.store(),
+            &fleet.select_boards(name),
+            &Default::default(),
+            fleet.now,
+        )
+    };
     assert_eq!(export("ab"), Err(BundleError::BoardNotReady(fleet.boards[&'b'])));
     assert_eq!(export("ac"), Err(BundleError::BoardNotReplicated(fleet.boards[&'c'])));
 }

@@ -185,6 +185,25 @@ fn the_age_of_the_boards_is_that_of_the_data_and_not_of_the_last_meeting() {
 }
 
 #[test]
+fn the_boards_are_no_younger_than_the_last_meeting_of_the_archives() {
+    let (other_archive, tablet, mate) = (1, 2, 3);
+    let mut fleet = Fleet::new(&["*", "*", "a", "a"]);
+    let measure_ages_s = |fleet: &mut Fleet| {
+        fleet.run_meeting(tablet, ARCHIVE, true);
+        fleet.run_meeting(mate, tablet, true);
+        fleet.restart(mate);
+        [tablet, mate]
+            .map(|device| Some(fleet.now.wall_s - fleet.replicas[device].view().get_current_as_of_s()?))
+    };
+    fleet.run_meeting(other_archive, ARCHIVE, false);
+    fleet.add(other_archive, "a");
+    fleet.pass_day();
+    assert_eq!(measure_ages_s(&mut fleet), [Some(86_400); 2]);
+    fleet.run_meeting(other_archive, ARCHIVE, false);
+    assert_eq!(measure_ages_s(&mut fleet), [Some(0); 2]);
+}
+
+#[test]
 fn archived_entries_that_are_held_back_stay_bounded_whoever_sent_them() {
     let (ahead, behind, author) = (1, 2, 3);
     let mut fleet = Fleet::new(&["*", "a", "ab", "ab"]);
@@ -431,6 +450,7 @@ fn a_relay_keeps_what_it_downloads_under_a_slow_clock_or_from_a_fast_archive() {
         let cut = fleet.replicas[ARCHIVE].view().visible_cut().clone();
         let archive_time = ridgesync_core::Delivery::ArchiveTime(
             ridgesync_core::ArchiveTime {
+                disconnected_s: 0,
                 archive,
                 run: Default::default(),
                 time_s,

@@ -225,6 +225,7 @@ fn a_live_session_has_a_backlog_until_the_boards_show_it() {
 fn an_idle_uplink_sends_two_short_messages_in_160_s_and_renews_the_age() {
     let mut network = create_backlog('A', 10);
     network.dial_archive(TABLET);
+    network.connect(ARCHIVES, 0);
     network.run_for(20_000);
     let byte_count = network.links[0].byte_count;
     for _ in 0..10 {

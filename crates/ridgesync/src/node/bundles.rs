@@ -30,11 +30,12 @@ impl Node {
             }
         }
         let (boards, now) = (BoardSet::from_iter(boards), self.host().clock.now());
+        let hub = self.host().hub.clone();
         let export = self.read_store(move |published| {
             let view = &published.view;
             let boards =
                 if all_boards { boards.union(&view.list_exportable_boards()) } else { boards.clone() };
-            match view.export_bundle(&published.reader, &boards, now) {
+            match view.export_bundle(&published.reader, &boards, &hub, now) {
                 Err(BundleError::Store(error)) => Err(error),
                 result => Ok(result),
             }

@@ -73,15 +73,7 @@ impl Node {
 
     /// See [`NodeStatus::archive_disconnected_since_s`](crate::NodeStatus::archive_disconnected_since_s).
     pub(super) fn find_archive_disconnection_s(&self) -> Option<u64> {
-        let (view, sessions) = (self.view(), self.list_sessions());
-        let is_connected = |archive| {
-            sessions
-                .iter()
-                .any(|session| session.peer == archive && session.is_complete && !session.is_silent)
-        };
-        let disconnected =
-            view.list_met_archives().filter(|&(archive, _)| view.is_archive() && !is_connected(archive));
-        disconnected.map(|(_, met_s)| met_s).min()
+        self.host().hub.find_archive_disconnection_s(&self.view(), self.host().clock.now())
     }
 
     fn describe_device(&self, device: DeviceId) -> String {

@@ -67,7 +67,7 @@ pub(crate) struct SessionHost {
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
     codec: Arc<ParallelCodec>,
-    hub: Hub,
+    pub hub: Hub,
     hub_version: watch::Sender<u64>,
     compute_pool: ComputePool,
     work_queue: WorkQueue,

@@ -18,8 +18,7 @@ use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Tot
 /// A further session of one peer ends its oldest, which is most likely on a link that has gone silent.
 const MAX_SESSIONS_PER_PEER: usize = 16;
 
-/// A keep-alive is then 10 s late.
-const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(Session::MAX_KEEP_ALIVE_INTERVAL_MS + 10_000);
+const MIN_REPORTED_SILENCE: Duration = Duration::from_millis(Session::MIN_REPORTED_SILENCE_MS);
 
 /// One session, as other tasks see it.
 pub(crate) struct SessionHandle {

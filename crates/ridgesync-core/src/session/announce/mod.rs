@@ -183,7 +183,9 @@ impl Announce {
             directory: (!state.role().is_archive() || inputs.config.is_peer_archive)
                 .then(|| select_directory(inputs, channel).into()),
             name_count: state.directory().boards().len() as u32,
-            archive_time: state.find_archive_time(state.archived(), inputs.store, inputs.now.wall_s)?,
+            archive_time: state
+                .find_archive_time(state.archived(), inputs.store, inputs.now.wall_s)?
+                .map(|archive_time| inputs.add_disconnection(archive_time)),
             archive_hop_count: state.freshness().lag().archive_hop_count,
             ..Inventory::default()
         };

@@ -89,6 +89,7 @@ impl View {
         &self,
         store: &dyn StoreReader,
         boards: &BoardSet,
+        hub: &Hub,
         now: Time,
     ) -> Result<(Vec<u8>, BundleContents), BundleError> {
         let state = &self.0;
@@ -102,7 +103,10 @@ impl View {
             });
         }
         let mut writer = BundleWriter::default();
-        writer.write_record(Record::Header(Box::new(create_header(state, store, boards, now)?)));
+        let mut header = create_header(state, store, boards, now)?;
+        let since_s = hub.find_archive_disconnection_s(self, now);
+        header.archive_time = header.archive_time.map(|time| time.with_disconnection(since_s));
+        writer.write_record(Record::Header(Box::new(header)));
         let alert_count = writer.write_alerts(state);
         let named = state.directory().boards().difference(state.directory().private_boards());
         for response in encode_names(state, &named) {

@@ -35,7 +35,7 @@ use self::unarchived_index::UnarchivedIndex;
 use self::visible_bounds::VisibleBounds;
 use super::history::SharedHistory;
 use super::link::RateMeter;
-use crate::{DeviceId, DotSet};
+use crate::{DeviceId, DotSet, Session, Time, View};
 
 /// Coordinates the sessions of one device. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -47,6 +47,8 @@ struct Shared {
     session_count: AtomicU64,
     /// On an archive, the visible cut of the peer of each session with another archive.
     archive_cuts: Mutex<BTreeMap<u64, DotSet>>,
+    /// On an archive, the peer of each complete session with another archive, and the monotonic time of its last bytes.
+    archive_contacts: Mutex<BTreeMap<u64, (DeviceId, u64)>>,
     scheduler: Mutex<Scheduler>,
     history: SharedHistory,
     unarchived_index: Mutex<UnarchivedIndex>,
@@ -75,6 +77,17 @@ impl Hub {
     /// How often the sessions have taken `path`.
     pub fn get_path_count(&self, path: ProtocolPath) -> u64 {
         self.0.path_counts[path as usize].load(Ordering::Relaxed)
+    }
+
+    /// On an archive, the earliest last meeting with another archive to which it has no complete, responsive session.
+    pub fn find_archive_disconnection_s(&self, view: &View, now: Time) -> Option<u64> {
+        let contacts = view.is_archive().then(|| lock(&self.0.archive_contacts).clone())?;
+        let is_connected = |archive| {
+            contacts.values().any(|&(peer, received_ms)| {
+                peer == archive && now.monotonic_ms < received_ms + Session::MIN_REPORTED_SILENCE_MS
+            })
+        };
+        view.list_met_archives().filter(|&(archive, _)| !is_connected(archive)).map(|(_, met_s)| met_s).min()
     }
 
     pub(super) fn register(&self) -> Registration {
@@ -173,6 +186,15 @@ impl Registration {
         self.hub.get_path_count(path)
     }
 
+    /// Records that this archive's complete session with `archive` has received bytes at `received_ms`.
+    pub fn record_archive_contact(&self, archive: DeviceId, received_ms: u64) {
+        lock(&self.hub.0.archive_contacts).insert(self.id, (archive, received_ms));
+    }
+
+    pub fn find_archive_disconnection_s(&self, view: &View, now: Time) -> Option<u64> {
+        self.hub.find_archive_disconnection_s(view, now)
+    }
+
     /// Changes this session's row in the scheduler, if it has one.
     pub fn update_link(&self, update: impl FnOnce(&mut LinkState)) {
         self.lock_scheduler().update_link(self.id, update);
@@ -183,6 +205,7 @@ impl Drop for Registration {
     fn drop(&mut self) {
         self.hub.0.session_count.fetch_sub(1, Ordering::Relaxed);
         self.lock_archive_cuts().remove(&self.id);
+        lock(&self.hub.0.archive_contacts).remove(&self.id);
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);
         self.lock_copy_offers().remove_session(self.id);

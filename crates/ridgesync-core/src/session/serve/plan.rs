@@ -354,7 +354,8 @@ impl<'a> Plan<'a> {
         };
         Ok(archive_time.map(|archive_time| {
             let view_s = (archive_time.time_s < now.wall_s).then(find_view_s).flatten();
-            ArchiveTime { time_s: archive_time.time_s.max(view_s.unwrap_or(0)), ..archive_time }
+            let time_s = archive_time.time_s.max(view_s.unwrap_or(0));
+            self.inputs.add_disconnection(ArchiveTime { time_s, ..archive_time })
         }))
     }
 

@@ -16,7 +16,13 @@ fn list_messages() -> Vec<Message> {
     }
     let (device, stamp, bytes) = (DeviceId(7), Stamp::from_bits(9), || vec![0xab]);
     let (archive_time, position) = (
-        Some(ArchiveTime { archive: device, run: Default::default(), time_s: 300, entry_count: 2 }),
+        Some(ArchiveTime {
+            archive: device,
+            run: Default::default(),
+            time_s: 300,
+            entry_count: 2,
+            disconnected_s: 0,
+        }),
         SlotPosition { board: BoardId(5), item: bytes() },
     );
     let code = || SetCode { reference_id: 3, difference: bytes() };

@@ -1,5 +1,7 @@
 //! How fresh a cut is: the latest time at which an archive had nothing outside it.
 
+use std::cmp::Reverse;
+
 use serde::{Deserialize, Serialize};
 
 use super::Freshness;
@@ -7,6 +9,7 @@ use super::arrivals::find_arrival;
 use crate::items::find_wall_s;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
+use crate::types::released_format::read_added_field;
 use crate::types::serialization::compute_hash;
 use crate::{Cut, DeviceId, Dot, DotSet};
 
@@ -44,6 +47,9 @@ pub struct ArchiveTime {
     pub time_s: u64,
     /// The size of the archive's visible cut at that instant, which orders the instants of one second.
     pub entry_count: u64,
+    /// For how long before `time_s` the archive had been cut off from another archive, whose later entries it may lack.
+    #[serde(deserialize_with = "read_added_field")]
+    pub disconnected_s: u64,
 }
 
 impl ArchiveTime {
@@ -52,9 +58,14 @@ impl ArchiveTime {
         time_s > wall_s.saturating_add(MAX_CLOCK_DIFFERENCE_S)
     }
 
-    /// The time that users see, unless it is unknown.
+    /// The time that users see, unless it is unknown: the last at which the archive had what all archives had.
     pub(crate) fn get_shown_time_s(self) -> Option<u64> {
-        (self.archive != UNDATED_ARCHIVE).then_some(self.time_s)
+        (self.archive != UNDATED_ARCHIVE).then_some(self.time_s.saturating_sub(self.disconnected_s))
+    }
+
+    /// This time of an archive that has been cut off from another since `since_s`, if that is given.
+    pub(crate) fn with_disconnection(self, since_s: Option<u64>) -> Self {
+        since_s.map_or(self, |since_s| Self { disconnected_s: self.time_s.saturating_sub(since_s), ..self })
     }
 
     /// Makes the time unknown if it, or the clock `relay_s` of the relay that has sent it, is ahead of `wall_s`. The boards
@@ -76,8 +87,8 @@ impl ArchiveTime {
         Self { run: previous.filter(|_| self.run == RunId::REPEATED).unwrap_or(self).run, ..self }
     }
 
-    fn get_order(self) -> (u64, u64) {
-        (self.time_s, self.entry_count)
+    fn get_order(self) -> (u64, u64, Reverse<u64>) {
+        (self.time_s, self.entry_count, Reverse(self.disconnected_s))
     }
 }
 
@@ -201,6 +212,7 @@ impl State {
             run: self.settings.run,
             time_s,
             entry_count,
+            disconnected_s: 0,
         }))
     }
 

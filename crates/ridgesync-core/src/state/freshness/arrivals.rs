@@ -170,7 +170,13 @@ mod tests {
         }
         let runs = Runs::load(&store, restored).unwrap();
         let count_entries = |run| {
-            runs.count_common_entries(ArchiveTime { archive: DeviceId(0), run, time_s: 0, entry_count: 9 })
+            runs.count_common_entries(ArchiveTime {
+                archive: DeviceId(0),
+                run,
+                time_s: 0,
+                entry_count: 9,
+                disconnected_s: 0,
+            })
         };
         assert_eq!([backed_up, discarded, restored].map(count_entries), [5, 0, 9]);
     }

@@ -75,6 +75,7 @@ impl View {
             run: self.0.settings().run,
             time_s: contact_s,
             entry_count: self.0.visible().count_dots(),
+            disconnected_s: 0,
         };
         let profile_hash = compute_hash(&profile) as u32;
         Delivery::Report(
