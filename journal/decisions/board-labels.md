@@ -34,5 +34,6 @@ again. That removed the side channel from sessions to the node, and needs at mos
 
 No message orders a join and a concurrent closing, so the join states what it wants in `keep_closed`. The default keeps a board that the tablet knew to
 be closed, until a later reopening. The price: a tablet that joins without knowing of a closing, and first gets an open copy, leaves the board, where 0.5.0 with right clocks kept it.
+Since 0.7.0 [the default dates the join](../bugs/0.7/default-join-leaves-closed-board.md).
 
 No cost was measured. A name grows by 3 bytes before compression, and an update takes about 25 bytes and its name.

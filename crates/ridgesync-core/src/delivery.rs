@@ -79,6 +79,10 @@ pub enum Delivery {
     Withheld(DeviceId, DotSet),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
+    /// The snapshots of these joining boards that follow have all that the archives had at their join.
+    JoinsConfirmed(BoardSet),
+    /// By a peer's clock, these boards were joined no later than this Unix time.
+    JoinsDated(BoardSet, u64),
     /// The boards that a device other than their creator has written on.
     ForeignWrites(crate::state::ForeignWrites),
     /// The peer needs a later snapshot than a carried one with these entries.

@@ -10,6 +10,7 @@ use super::private_boards::cover_private_boards;
 use super::recovery::{publish_lost_entries, recover_entries};
 use super::reports::{confirm_report, learn_report};
 use super::staging::Staging;
+use super::tasks::closed_boards::{confirm_active_joins, confirm_joins, limit_join_times};
 use super::tasks::eviction::{
     evict_refill_entries, forget_relay_data, free_relay_budget, measure_undelivered_bytes,
     recount_undelivered_bytes,
@@ -96,6 +97,8 @@ fn ingest_delivery(
         Delivery::ArchiveTime(archive_time, cut) => {
             staging.record(FreshnessEvent::ArchiveTimeLearned(limit_archive_time(archive_time, wall_s), cut))
         }
+        Delivery::JoinsConfirmed(boards) => confirm_joins(staging, boards.iter()),
+        Delivery::JoinsDated(boards, latest_s) => limit_join_times(staging, &boards, latest_s),
         Delivery::StampBounds(stated) => learn_bounds(staging, &stated),
         Delivery::KnownDots(dots) => staging.record(RemoteEvent::DotsLearned(dots)),
         Delivery::Archived(cut) => learn_archived(staging, &cut),
@@ -177,6 +180,7 @@ fn ingest_delivery(
             publish_refill_request(staging, wall_s)?;
             publish_lost_entries(staging, now)?;
             join_unserved_boards(staging, now)?;
+            confirm_active_joins(staging, peer)?;
             staging.record(FreshnessEvent::Met { peer, is_archive, wall_s })
         }
         Delivery::Report(report, profile) => learn_report(staging, report, profile, wall_s),

@@ -36,6 +36,20 @@ impl<S: Store> Replica<S> {
         self.run_staged(|staging, _| boards.try_for_each(|&board| update_closing(staging, board, Some(rule))))
     }
 
+    /// Makes this tablet also keep each joining one of `boards` that was closed before `now`, although its first copy is
+    /// an outdated, open one. Call it after a join without [`Replica::set_keep_closed`].
+    pub fn date_joins(&mut self, boards: &[BoardId], now: Time) -> Result<(), StoreError> {
+        self.run_staged(|staging, _| {
+            boards.iter().try_for_each(|&board| {
+                let rule = staging.state.replica_set().closings().get_closing(board).rule;
+                match staging.state.joining().contains(board) && rule == KeepRule::default() {
+                    true => update_closing(staging, board, Some(KeepRule::JoinedAt(now.wall_s))),
+                    false => Ok(()),
+                }
+            })
+        })
+    }
+
     /// Creates a board that is active here at once.
     pub fn create_board(&mut self, name: &str) -> Result<BoardId, ReplicaError> {
         self.create_board_once(name, None)

@@ -274,8 +274,9 @@ impl Node {
         let write = self.writer().write(move |mut context| {
             WriteGuard::new(&access, context.replica, None)?.check_join(&join)?;
             context.replica.change_replica_set(&join, &leave)?;
-            if let Some(keep_closed) = keep_closed {
-                context.replica.set_keep_closed(&join, keep_closed)?;
+            match keep_closed {
+                Some(keep_closed) => context.replica.set_keep_closed(&join, keep_closed)?,
+                None => context.replica.date_joins(&join, context.now)?,
             }
             context.schedule_advance();
             Ok(())

@@ -10,7 +10,7 @@ use crate::replica::names::learn_labels;
 use crate::replica::staging::Staging;
 use crate::state::{AutomaticLeave, Closing, KeepRule, Label, ReplicaSetEvent};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Time};
+use crate::{BoardId, BoardSet, DeviceId, Time};
 
 /// Updates the labels and the closings of the boards that changed since the last flush.
 pub fn apply_board_updates(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
@@ -41,6 +41,48 @@ pub fn update_closing(
         closing = closing.follow_board(slots, was_open);
     }
     if closing == earlier { Ok(()) } else { staging.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
+}
+
+/// Lowers the times of the joins of `boards` to `latest_s`, since the local clock can be ahead.
+pub fn limit_join_times(
+    staging: &mut Staging<impl Store>,
+    boards: &BoardSet,
+    latest_s: u64,
+) -> Result<(), StoreError> {
+    for board in boards.iter() {
+        let rule = staging.state.replica_set().closings().get_closing(board).rule;
+        if matches!(rule, KeepRule::JoinedAt(joined_s) if joined_s > latest_s) {
+            update_closing(staging, board, Some(KeepRule::JoinedAt(latest_s)))?;
+        }
+    }
+    Ok(())
+}
+
+/// Stops comparing clocks for `boards`. Their copies have each closing that the archives had at the join, so any other
+/// counts as later.
+pub fn confirm_joins(
+    staging: &mut Staging<impl Store>,
+    boards: impl Iterator<Item = BoardId>,
+) -> Result<(), StoreError> {
+    for board in boards {
+        // A closing that is staged must still be judged by its date.
+        update_closing(staging, board, None)?;
+        if let KeepRule::JoinedAt(_) = staging.state.replica_set().closings().get_closing(board).rule {
+            update_closing(staging, board, Some(KeepRule::default()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Confirms the joins of the active boards after a meeting with `peer`, if they are current as of a later time.
+pub fn confirm_active_joins(staging: &mut Staging<impl Store>, peer: DeviceId) -> Result<(), StoreError> {
+    let Some(time) = staging.state.get_current_archive_time() else { return Ok(()) };
+    let is_direct = time.archive == peer && time.disconnected_s == 0;
+    let confirmed = staging.state.replica_set().closings().list_join_times().filter(|&(board, joined_s)| {
+        staging.state.active().contains(board) && (is_direct || time.get_shown_time_s() > Some(joined_s))
+    });
+    let boards = Vec::from_iter(confirmed.map(|(board, _)| board));
+    confirm_joins(staging, boards.into_iter())
 }
 
 /// Leaves each closed board that this tablet does not keep, once archives have all of its entries. It waits while a

@@ -1,4 +1,4 @@
-//! Whether a tablet keeps or leaves each closed board of its replica set. No clock decides that.
+//! Whether a tablet keeps or leaves each closed board of its replica set.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,9 @@ pub(crate) enum KeepRule {
     Never,
     /// The host follows the board's assignment, and changes the rule once it has applied that of the closed board.
     WhileFollowed,
+    /// The board was joined at this wall time, and its copy may lack a closing that an archive had then. It is also kept
+    /// after a closing that is dated no later.
+    JoinedAt(u64),
 }
 
 /// What a closing means for one board that is joining or active, or that the closing made the tablet leave.
@@ -55,11 +58,20 @@ impl Closing {
         };
         let rule = match self.rule {
             KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => KeepRule::default(),
+            KeepRule::JoinedAt(joined_s) => {
+                match slots.list_updates().find(|(_, update)| update.closed == Some(true)) {
+                    Some((stamp, _)) if stamp.seconds() <= joined_s => KeepRule::UntilReopened(stamp),
+                    Some(_) => KeepRule::default(),
+                    None => self.rule,
+                }
+            }
             rule => rule,
         };
         let is_closed = slots.is_closed();
         let is_leaving = match rule {
-            KeepRule::IfFirstShownClosed => is_closed && (was_open || self.is_leaving),
+            KeepRule::IfFirstShownClosed | KeepRule::JoinedAt(_) => {
+                is_closed && (was_open || self.is_leaving)
+            }
             KeepRule::UntilReopened(_) | KeepRule::Always | KeepRule::WhileFollowed => false,
             KeepRule::Never => is_closed,
         };
@@ -86,6 +98,14 @@ impl Closings {
 
     pub fn list_leaving_boards(&self) -> impl Iterator<Item = BoardId> {
         self.0.iter().filter(|(_, closing)| closing.is_leaving).map(|(board, _)| *board)
+    }
+
+    /// The boards with the rule [`KeepRule::JoinedAt`], each with its time.
+    pub fn list_join_times(&self) -> impl Iterator<Item = (BoardId, u64)> {
+        self.0.iter().filter_map(|(&board, closing)| match closing.rule {
+            KeepRule::JoinedAt(joined_s) => Some((board, joined_s)),
+            _ => None,
+        })
     }
 
     pub fn collect_boards_with_rule(&self, rule: KeepRule) -> BoardSet {
@@ -119,6 +139,7 @@ impl State {
                 (_, Some((stamp, true))) | (KeepRule::UntilReopened(stamp), _) => {
                     KeepRule::UntilReopened(stamp)
                 }
+                (rule @ KeepRule::JoinedAt(_), _) => rule,
                 _ => KeepRule::default(),
             };
             let closing = Closing { rule, is_leaving: false, leave: None, ..closing };
