@@ -1,5 +1,5 @@
-"""Expected: a join without `keep_closed` keeps a board that was closed before it, and leaves one that was closed after it,
-also if the first copy is an open one from a holder, a gateway or a second archive (I29).
+"""Expected: a join without `keep_closed` keeps a board that was closed before it, and leaves one that was closed after
+it, also if the first copy is an open one from a holder, a gateway or a second archive (I29).
 0.6.0: the tablet leaves the board in both orders. The control closes it only after the join.
 """
 
