@@ -115,7 +115,9 @@ export class AlertView {
 
   /** @param {AlertList} list @param {(board: string) => string} getBoardName */
   #renderList({ alerts, total_count: totalCount }, getBoardName) {
-    const rows = [...alerts].reverse().map((alert) => this.#createRow(alert, getBoardName, describeDelivery(alert, this.#devices)));
+    const rows = [...alerts]
+      .reverse()
+      .map((alert) => this.#createRow(alert, getBoardName, describeDelivery(alert, this.#devices)));
     const showMore = () => {
       this.#listedCount += PAGE_ALERT_COUNT;
       this.#requestRefresh();

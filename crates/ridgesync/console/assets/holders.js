@@ -62,10 +62,5 @@ function describeHolders(holders, boardName, location) {
 
 /** @param {string} title @param {string[]} names */
 function createSection(title, names) {
-  return createElement(
-    "section",
-    {},
-    createElement("h3", {}, title),
-    createParagraph(names.join(", ")),
-  );
+  return createElement("section", {}, createElement("h3", {}, title), createParagraph(names.join(", ")));
 }

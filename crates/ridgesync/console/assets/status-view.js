@@ -2,7 +2,7 @@
 
 import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createRow, getElement, updateChildren } from "./dom.js";
-import { formatAge, formatBytes, formatCount, formatTraffic, isolateText } from "./format.js";
+import { formatAge, formatBytes, formatCount, formatTraffic } from "./format.js";
 import { openLinkUsage, sumBytes } from "./links.js";
 import { describeUnarchivedAlerts, describeUnforwardedEdits, getDeviceName } from "./status.js";
 

@@ -6,7 +6,6 @@ import { formatCount, isolateText, setNodeTime } from "./format.js";
 /**
  * @typedef {object} Session
  * @property {number} peer
- * @property {number} peer
  * @property {string} peer_name
  * @property {string} address
  * @property {"sync" | "peer" | "discovered" | "accepted"} kind
