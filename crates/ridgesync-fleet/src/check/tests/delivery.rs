@@ -11,6 +11,7 @@ const B: usize = 1;
 const C: usize = 2;
 const X: usize = 0;
 const Y: usize = 1;
+const Z: usize = 2;
 
 fn build_wifi_meeting(at: u32, devices: [&str; 2]) -> Value {
     build_meeting(at, 10, "wifi", devices)
@@ -294,16 +295,26 @@ fn a_write_off_excuses_no_earlier_entry_of_the_same_writer() {
     }
 }
 
-/// The archive c lacks a's write on y, which precedes b's first write. It writes that one off and shows b's second.
-/// The tablet a has lost its disk and does not relay. It hears of the write-off from c, and of b's third write from b.
+/// Restores take a's archived write from a and from the archive c. It precedes b's first write, which c writes off.
+/// The tablet a does not relay. It hears of the write-off from c, and gets b's third write from b.
 #[test]
 fn a_tablet_that_does_not_relay_takes_the_successor_of_a_written_off_entry() {
     for (is_delivered, expected) in [(true, 1), (false, 0)] {
-        let mut events = vec![build_write(20, "b", &["y"]), build_wifi_meeting(30, ["a", "c"])];
+        let writes = [(1, "a", "y"), (3, "b", "z"), (4, "b", "z"), (20, "b", "y")];
+        let mut events = writes.map(|(at, device, board)| build_write(at, device, &[board])).to_vec();
+        events.push(build_wifi_meeting(30, ["a", "c"]));
         events.extend(is_delivered.then(|| build_wifi_meeting(50, ["a", "b"])));
-        let mut script = build_write_off_script(&events).0.without_relay_budgets();
-        script.recorders[A].record_restart(7.0, Disk::Wiped, &[X, Y], &DotSet::new());
-        script.commit(3);
+        let mut script = Script::new(&events).without_relay_budgets();
+        script.scenario.devices[C].archive = true;
+        [A, C].into_iter().for_each(|device| script.recorders[device].record_backup(0.5));
+        let predecessor = script.commit(0);
+        [B, C].into_iter().for_each(|device| script.show(device, 2.0, &[predecessor]));
+        let [written_off, successor, _] = [1, 2, 3].map(|event| script.commit(event));
+        script.recorders[A].record_restart(4.5, Disk::Restored, &[X, Y], &DotSet::new());
+        script.recorders[C].record_restart(4.5, Disk::Restored, &[X, Y, Z], &DotSet::new());
+        script.recorders[C]
+            .record_write_off(5.0, &MissingTransactions { first: written_off, last: written_off });
+        script.show(C, 6.0, &[successor]);
         assert_eq!(script.count_undelivered(), expected, "is_delivered {is_delivered}");
     }
 }
