@@ -11,5 +11,5 @@ crew whether it is partitioned. The status and the sessions share one rule for w
 
 **Test.** `answers/disconnected_archive_makes_tablet_look_fresh`, and `the_boards_are_no_younger_than_the_last_meeting_of_the_archives`.
 
-**Cost.** By the format, 1 byte in each archive time, and up to 4 while the archives are apart. An archive scans its table of meetings for each archive time, which was not measured.
+**Cost.** By the format, up to 8 bytes in each archive time while the archives are apart, and none otherwise. A field that was always present raised the bytes of an idle uplink above their test's limit. An archive scans its table of meetings for each archive time, which was not measured.
 The last meeting is recorded every 10 minutes, so an age can be too long by that. While an archive is down, every tablet's age grows until it returns or is revoked.

@@ -2,14 +2,14 @@
 
 use std::cmp::Reverse;
 
-use serde::{Deserialize, Serialize};
+use serde::de::{Error, SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Freshness;
 use super::arrivals::find_arrival;
 use crate::items::find_wall_s;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::types::released_format::read_added_field;
 use crate::types::serialization::compute_hash;
 use crate::{Cut, DeviceId, Dot, DotSet};
 
@@ -37,7 +37,7 @@ impl RunId {
 }
 
 /// An instant in the life of an archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ArchiveTime {
     /// The archive.
     pub archive: DeviceId,
@@ -48,7 +48,6 @@ pub struct ArchiveTime {
     /// The size of the archive's visible cut at that instant, which orders the instants of one second.
     pub entry_count: u64,
     /// For how long before `time_s` the archive had been cut off from another archive, whose later entries it may lack.
-    #[serde(deserialize_with = "read_added_field")]
     pub disconnected_s: u64,
 }
 
@@ -89,6 +88,47 @@ impl ArchiveTime {
 
     fn get_order(self) -> (u64, u64, Reverse<u64>) {
         (self.time_s, self.entry_count, Reverse(self.disconnected_s))
+    }
+}
+
+/// In the serialized form, this bit above the archive's index says that `disconnected_s` follows. Without it, an archive time
+/// has the bytes of store format 6.
+const IS_DISCONNECTED: u64 = 1 << 32;
+
+impl Serialize for ArchiveTime {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (archive, instant) = (u64::from(self.archive.0), (self.run, self.time_s, self.entry_count));
+        match self.disconnected_s {
+            0 => (archive, instant).serialize(serializer),
+            disconnected_s => (archive | IS_DISCONNECTED, instant, disconnected_s).serialize(serializer),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for ArchiveTime {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_tuple(3, ArchiveTimeVisitor)
+    }
+}
+
+struct ArchiveTimeVisitor;
+
+impl<'de> Visitor<'de> for ArchiveTimeVisitor {
+    type Value = ArchiveTime;
+
+    fn expecting(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the fields of an archive time")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<ArchiveTime, A::Error> {
+        let describe_end = |index| A::Error::invalid_length(index, &self);
+        let archive: u64 = parts.next_element()?.ok_or_else(|| describe_end(0))?;
+        let (run, time_s, entry_count) = parts.next_element()?.ok_or_else(|| describe_end(1))?;
+        let disconnected_s = match archive < IS_DISCONNECTED {
+            true => 0,
+            false => parts.next_element()?.ok_or_else(|| describe_end(2))?,
+        };
+        Ok(ArchiveTime { archive: DeviceId(archive as u32), run, time_s, entry_count, disconnected_s })
     }
 }
 
