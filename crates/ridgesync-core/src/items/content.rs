@@ -244,7 +244,7 @@ impl<'a> Content<'a> {
 
 /// The order of the bytes. Most names of one item differ in the first, which saves a call of `memcmp`.
 #[inline]
-fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
+pub(crate) fn compare_names(left: &[u8], right: &[u8]) -> Ordering {
     left.first().cmp(&right.first()).then_with(|| left.cmp(right))
 }
 

@@ -64,6 +64,7 @@ pub(crate) use chunk::SlotFilter;
 pub use coalesce::coalesce_entries;
 pub(crate) use coalesce::prefetch_slots;
 pub use compression::SlotEviction;
+pub(crate) use content::compare_names;
 pub use content::{AbsentField, Content, Register};
 pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};

@@ -66,7 +66,7 @@ pub fn code_versions<C: Coder>(
 ) -> Result<(), DecodeError> {
     for (index, stamp) in operation.list_versions_mut().filter(|stamp| **stamp != Stamp::ZERO).enumerate() {
         let source = sources.get(index).copied().unwrap_or_default();
-        *stamp = dots.code(coder, (*stamp, source), context, writers)?;
+        dots.code(coder, (stamp, source.dot()), context, writers)?;
     }
     Ok(())
 }

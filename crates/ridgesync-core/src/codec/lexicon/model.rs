@@ -1,4 +1,4 @@
-//! Codes a word of a lexicon that a stream has not had, in proportion to its frequency among such words.
+//! Codes a word of a lexicon in proportion to its frequency among all words, or among those that a stream has not had.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::Lexicon;
 use super::parts::visit_words;
 use crate::DecodeError;
+use crate::codec::entropy::counts::find_last_index;
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::vocabulary::Interner;
 
@@ -69,6 +70,8 @@ pub struct LexiconModel {
     /// The positions of the remaining words of each run. A removed word is replaced by the run's last.
     runs: Vec<Run>,
     total_weight: u32,
+    /// For each run with all its words, the first word and the sum of the earlier words' weights. Then both totals.
+    run_starts: Vec<(u32, u32)>,
     /// For the words that are not at their own index: the word at each position, and the position of each word.
     words: HashMap<u32, u32>,
     positions: HashMap<u32, u32>,
@@ -81,12 +84,17 @@ impl LexiconModel {
         let runs = table.runs.iter().take_while(|run| run.words.start < word_count);
         let runs: Vec<Run> =
             runs.map(|run| Run { words: run.words.start..run.words.end.min(word_count), ..*run }).collect();
-        let total_weight = runs.iter().map(Run::get_total_weight).sum();
+        let (mut run_starts, mut total_weight) = (vec![(0, 0)], 0);
+        for run in &runs {
+            total_weight += run.get_total_weight();
+            run_starts.push((run.words.end, total_weight));
+        }
         Self {
             table,
             word_count,
             runs,
             total_weight,
+            run_starts,
             words: HashMap::default(),
             positions: HashMap::default(),
         }
@@ -103,6 +111,46 @@ impl LexiconModel {
     pub fn prefetch_words<'a>(&self, words: impl Iterator<Item = &'a [u8]>) {
         let hashes: SmallVec<[u32; 16]> = words.map(|word| self.table.words.compute_hash(word)).collect();
         self.table.words.prefetch(hashes.iter().copied());
+    }
+
+    /// Appends the result of [`LexiconModel::find_word`] for each of `words` to `indices`.
+    #[inline]
+    pub fn find_words(&self, words: &[&[u8]], indices: &mut impl Extend<Option<u32>>) {
+        let table = &self.table.words;
+        let hashes: SmallVec<[u32; 32]> = words.iter().map(|word| table.compute_hash(word)).collect();
+        table.prefetch(hashes.iter().copied());
+        let find_word =
+            |(word, &hash)| table.find_hashed(word, hash).filter(|&index| index < self.word_count);
+        indices.extend(words.iter().copied().zip(&hashes).map(find_word));
+    }
+
+    /// The word at `index`.
+    #[inline]
+    pub fn get_word(&self, index: u32) -> &[u8] {
+        self.table.words.get(index)
+    }
+
+    /// The sum of the weights of all words, removed or not.
+    #[inline]
+    pub fn get_initial_weight(&self) -> u32 {
+        self.run_starts[self.runs.len()].1
+    }
+
+    /// Codes the word at `index` in proportion to its weight among all words, removed or not, and returns its index.
+    #[inline]
+    pub fn code_any_word<C: Coder>(&self, coder: &mut C, index: u32) -> Result<u32, DecodeError> {
+        if self.runs.is_empty() {
+            return Err(DecodeError::Malformed("a stream names a word of an empty lexicon"));
+        }
+        let part = coder.divide_interval(self.get_initial_weight());
+        let run = find_last_index(0..self.runs.len(), |run| match C::IS_ENCODER {
+            true => self.run_starts[run].0 <= index,
+            false => self.run_starts[run].1 <= part,
+        });
+        let ((first_index, start), weight) = (self.run_starts[run], self.runs[run].weight);
+        let index = if C::IS_ENCODER { index } else { first_index + (part - start) / weight };
+        coder.select_parts(start + (index - first_index) * weight, weight);
+        Ok(index)
     }
 
     /// Codes and removes the word at `index`, which has not been removed. Returns it with its weight.

@@ -6,6 +6,8 @@ use rand_chacha::ChaCha8Rng;
 
 use super::history::{CatchUp, get_case_count};
 use super::malformed::mutate_bytes;
+use crate::codec::entropy::range_coder::{Decoder, Encoder};
+use crate::codec::text::TextModel;
 use crate::codec::{
     Lexicon, StreamContext, TrainingLimits, decode_lexicon_part, encode_lexicon_part, train_lexicon,
 };
@@ -15,14 +17,21 @@ use crate::{BoardId, Dot, Entry, Stamp};
 const WORD_COUNT: u64 = 2_000;
 const LIMITS: TrainingLimits = TrainingLimits { min_token_count: 1_000, part_word_count: 300 };
 
+/// From 1, by Zipf's law.
+fn draw_rank(rng: &mut ChaCha8Rng) -> u64 {
+    (WORD_COUNT as f64).powf(rng.random()) as u64
+}
+
+/// The word with `rank` in the vocabulary `seed`.
+fn spell_word(seed: u64, rank: u64) -> String {
+    let mut letters = ChaCha8Rng::seed_from_u64(seed << 32 | rank);
+    String::from_iter((0..8).map(|_| letters.random_range('a'..='z')))
+}
+
 /// Creates `task_count` tasks on each of four boards. Each has ten words of the vocabulary `seed`, by Zipf's law.
 fn create_tasks(seed: u64, task_count: usize, rng: &mut ChaCha8Rng) -> (BoardMap, Vec<Entry>) {
     let (mut boards, mut entries) = (BoardMap::new(), Vec::new());
-    let mut draw_word = || {
-        let rank = (WORD_COUNT as f64).powf(rng.random()) as u64;
-        let mut letters = ChaCha8Rng::seed_from_u64(seed << 32 | rank);
-        String::from_iter((0..8).map(|_| letters.random_range('a'..='z')))
-    };
+    let mut draw_word = || spell_word(seed, draw_rank(rng));
     for board in (1..=4).map(BoardId) {
         let create_task = |index: usize| Operation::Create {
             board,
@@ -66,6 +75,43 @@ fn each_part_shortens_a_stream_towards_the_entropy_of_its_words() {
     assert!(lengths.len() > 5 && lengths.is_sorted_by(|left, right| left > right), "{lengths:?}");
     // The 2,000 words have 8.5 bits each.
     assert!(lengths[lengths.len() - 1] * 8 < 2_000 * 10, "{lengths:?}");
+}
+
+#[test]
+fn a_field_counts_its_words_only_while_their_frequencies_differ_from_the_lexicon() {
+    const TEXT_COUNT: usize = 4_000;
+    let (lexicon, mut rng) = (train_on_tasks(1, 2_000, None).unwrap(), ChaCha8Rng::seed_from_u64(1));
+    // Two phases have the lexicon's frequencies and a few other words. The third has 64 of its rare words.
+    let mut draw_word = |index: usize| match index / TEXT_COUNT {
+        2 => spell_word(1, rng.random_range(1_000..1_064)),
+        _ if rng.random_bool(0.002) => spell_word(2, rng.random_range(0..50)),
+        _ => spell_word(1, draw_rank(&mut rng)),
+    };
+    let texts = Vec::from_iter((0..3 * TEXT_COUNT).map(|index| [index; 10].map(&mut draw_word).join(" ")));
+    let (mut encoder, mut model) = (Encoder::new(), TextModel::new(Some(lexicon.clone())));
+    let mut style = model.create_style();
+    let measure_phase = |texts: &[String]| {
+        let bit_count = encoder.count_bits();
+        for text in texts {
+            model.code(&mut encoder, &mut style, text.as_bytes(), &mut Vec::new()).unwrap();
+        }
+        (encoder.count_bits() - bit_count) / (10 * TEXT_COUNT) as f64
+    };
+    let phases = Vec::from_iter(texts.chunks(TEXT_COUNT).map(measure_phase));
+    assert!(phases[1] < 8.7 && phases[2] < 6.5, "bits for each word: {phases:?}");
+
+    let bytes = encoder.finish();
+    let (mut decoder, mut model) = (Decoder::new(&bytes), TextModel::new(Some(lexicon)));
+    let mut style = model.create_style();
+    for (index, expected) in texts.iter().enumerate() {
+        if index % TEXT_COUNT == 0 {
+            assert_eq!(style.uses_lexicon_frequencies(), index > 0, "text {index}");
+        }
+        let mut actual = Vec::new();
+        model.code(&mut decoder, &mut style, &[], &mut actual).unwrap();
+        assert_eq!(actual, expected.as_bytes());
+    }
+    assert!(!style.uses_lexicon_frequencies());
 }
 
 #[test]

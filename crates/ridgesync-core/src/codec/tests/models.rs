@@ -1,10 +1,10 @@
 //! The general models, each by itself.
 
 use proptest::prelude::*;
+use rand::seq::SliceRandom;
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::BoardId;
 use crate::codec::entropy::counts::{DenseCounts, SparseCounts};
 use crate::codec::entropy::mixer::{Guess, Mixer};
 use crate::codec::entropy::range_coder::{Coder, Decoder, Encoder};
@@ -12,7 +12,9 @@ use crate::codec::models::boards::{BoardModel, Member};
 use crate::codec::models::id_patterns::IdPatternModel;
 use crate::codec::models::item_keys::ItemKeyModel;
 use crate::codec::text::TextModel;
+use crate::codec::writers::{DotModel, VersionContext, WriterModel};
 use crate::items::{Birth, ItemKey};
+use crate::{BoardId, DeviceId, Dot, DotSet, Stamp, WriterId};
 
 /// A symbol, its two contexts and a guess.
 type Draw = (u32, [usize; 2], Option<u32>);
@@ -74,6 +76,42 @@ fn observed_text_shortens_text_of_the_same_vocabulary() {
     let (sent, observed) = texts.split_at(100);
     let (primed_length, unprimed_length) = (measure_texts(observed, sent), measure_texts(&[], sent));
     assert!(primed_length * 3 < unprimed_length * 2, "{primed_length} bytes against {unprimed_length}");
+}
+
+#[test]
+fn the_time_of_a_version_predicts_its_run() {
+    let [one_run, eight_runs] = [1, 8].map(|run_count| {
+        let (run_length, mut rng) = (800 / run_count, ChaCha8Rng::seed_from_u64(1));
+        let create_stamp = |index: u32| {
+            let (device, position) = (DeviceId(index % 20), index / 20);
+            let writer = WriterId::from_ordinal(device, WriterId::FIRST_ORDINAL + position / run_length, 7);
+            Stamp::from_seconds(1 + u64::from(index))
+                .with_dot(Some(Dot::new(writer, 1 + position % run_length)))
+        };
+        let mut stamps = Vec::from_iter((0..16_000).map(create_stamp));
+        let cut = DotSet::from_prefixes(stamps.iter().filter_map(|stamp| stamp.dot()));
+        stamps.shuffle(&mut rng);
+        let (expected, mut encoder) =
+            (Vec::from_iter(stamps.iter().map(|stamp| stamp.dot())), Encoder::new());
+        code_dots(&mut encoder, &stamps, &cut);
+        let bytes = encoder.finish();
+        let times = Vec::from_iter(stamps.iter().map(|stamp| stamp.with_dot(None)));
+        assert!(code_dots(&mut Decoder::new(&bytes), &times, &cut) == expected);
+        bytes.len()
+    });
+    // Without the time, a run would take 3 bits.
+    assert!((eight_runs - one_run) * 8 < 16_000 / 2, "{eight_runs} B against {one_run} B");
+}
+
+fn code_dots(coder: &mut impl Coder, stamps: &[Stamp], cut: &DotSet) -> Vec<Option<Dot>> {
+    let (mut model, mut writers) = (DotModel::default(), WriterModel::new(cut.clone()));
+    let code_dot = |(source, item): (&Stamp, u64)| {
+        let context = VersionContext { item, board: 0, is_foreign: false, is_supply: false };
+        let mut stamp = source.with_dot(None);
+        model.code(coder, (&mut stamp, source.dot()), context, &mut writers).unwrap();
+        stamp.dot()
+    };
+    stamps.iter().zip(0..).map(code_dot).collect()
 }
 
 /// Below `count`, with Zipf's distribution.

@@ -1,5 +1,7 @@
 //! Strings that are mostly hexadecimal digits.
 
+use smallvec::SmallVec;
+
 use super::literals::LiteralModel;
 use crate::DecodeError;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, get_width};
@@ -31,6 +33,16 @@ struct PatternModel {
 }
 
 const DIGITS: &[u8; 16] = b"0123456789abcdef";
+const NOT_A_DIGIT: u8 = u8::MAX;
+/// By byte. Comparisons would be unpredictable branches on random digits.
+static DIGIT_VALUES: [u8; 256] = {
+    let (mut values, mut digit) = ([NOT_A_DIGIT; 256], 0);
+    while digit < DIGITS.len() {
+        values[DIGITS[digit] as usize] = digit as u8;
+        digit += 1;
+    }
+    values
+};
 /// These first digits are coded as one number, whose increments are small if the strings are sorted.
 const PREFIX_DIGIT_COUNT: usize = 4;
 const PREFIX_COUNT: u64 = 1 << (4 * PREFIX_DIGIT_COUNT);
@@ -87,27 +99,38 @@ impl HexModel {
         *prefix = prefix.wrapping_add(increment);
         let mut prefix_digits = (0..PREFIX_DIGIT_COUNT).rev().map(|index| (*prefix >> (4 * index)) % 16);
         let mut has_differed = increment != 0;
-        for (index, (&byte, (last, models))) in self.patterns.get(symbol).iter().zip(digits).enumerate() {
-            if byte != PLACEHOLDER {
-                output.push(byte);
+        let (start, mut random_indices) = (output.len(), SmallVec::<[u8; 64]>::new());
+        output.extend_from_slice(self.patterns.get(symbol));
+        let output = &mut output[start..];
+        let get_digit = |index: usize| string.get(index).map_or(0, |&byte| DIGIT_VALUES[usize::from(byte)]);
+        for (index, (byte, (last, models))) in output.iter_mut().zip(&mut *digits).enumerate() {
+            if *byte != PLACEHOLDER {
+                continue;
+            } else if let Some(digit) = prefix_digits.next() {
+                *byte = DIGITS[digit as usize];
                 continue;
             }
-            if let Some(digit) = prefix_digits.next() {
-                output.push(DIGITS[digit as usize]);
-                continue;
-            }
-            let difference = string.get(index).and_then(|&byte| parse_digit(byte)).unwrap_or(0) ^ *last;
             let models = &mut models[usize::from(has_differed)];
-            let difference = if models.iter().all(|model| model.is_unbiased()) {
-                coder.code_raw_bits(difference.into(), 4) as u8
-            } else {
-                let code_bit =
-                    |shift: usize| u8::from(models[shift].code(coder, difference >> shift & 1 == 1)) << shift;
-                (0..4).map(code_bit).sum()
-            };
+            if has_differed && models.iter().fold(true, |all, model| all & model.is_unbiased()) {
+                random_indices.push(index as u8);
+                continue;
+            }
+            let difference = get_digit(index) ^ *last;
+            let code_bit =
+                |shift: usize| u8::from(models[shift].code(coder, difference >> shift & 1 == 1)) << shift;
+            let difference: u8 = (0..4).map(code_bit).sum();
             has_differed |= difference != 0;
             *last ^= difference;
-            output.push(DIGITS[usize::from(*last)]);
+            *byte = DIGITS[usize::from(*last)];
+        }
+        // The digits without a model follow, 64 bits at a time.
+        for indices in random_indices.chunks(16) {
+            let bits = indices.iter().fold(0, |bits, &index| bits << 4 | u64::from(get_digit(index.into())));
+            let mut bits = coder.code_raw_bits(bits, 4 * indices.len() as u32);
+            for index in indices.iter().rev().map(|&index| usize::from(index)) {
+                (digits[index].0, output[index]) = (bits as u8 % 16, DIGITS[bits as usize % 16]);
+                bits >>= 4;
+            }
         }
         Ok(())
     }
@@ -118,10 +141,7 @@ impl HexModel {
     }
 }
 
+#[inline]
 fn parse_digit(byte: u8) -> Option<u8> {
-    match byte {
-        b'0'..=b'9' => Some(byte - b'0'),
-        b'a'..=b'f' => Some(byte - b'a' + 10),
-        _ => None,
-    }
+    Some(DIGIT_VALUES[usize::from(byte)]).filter(|&digit| digit != NOT_A_DIGIT)
 }

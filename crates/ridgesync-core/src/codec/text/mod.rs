@@ -30,6 +30,13 @@ const PROBE_INTERVAL: u32 = 32;
 /// See [`TextStyle::novelty`].
 const MIN_NOVELTY: f32 = 2.0;
 
+/// A field needs its own counts if they make a word this much likelier than the lexicon does, which saves 0.1 bits.
+const MIN_COUNT_GAIN: f32 = 1.07;
+/// The share of a field's own counts in that comparison.
+const COUNT_SHARE: f32 = 0.25;
+/// [`TextStyle::count_odds`] stays between this and its inverse, so that it follows a change.
+const MAX_COUNT_ODDS: f32 = 1e9;
+
 /// The tokens of a text, each with its symbol unless it is new.
 type Tokens<'a> = SmallVec<[(&'a [u8], Option<u32>); 32]>;
 
@@ -38,6 +45,10 @@ type Tokens<'a> = SmallVec<[(&'a [u8], Option<u32>); 32]>;
 pub struct TextModel {
     tokens: Interner,
     frequencies: DenseCounts,
+    /// By token, its weight in the lexicon, or 0 if it was a literal.
+    weights: Vec<u32>,
+    /// The counts of the tokens that were literals.
+    literal_frequencies: DenseCounts,
     /// By token, 1 + its index in `contexts`, or 0 if it has not been a context.
     context_indices: Vec<u32>,
     contexts: Vec<TokenContext>,
@@ -70,6 +81,8 @@ pub struct TextStyle {
     /// The new tokens among about the last 500.
     novelty: f32,
     text_count: u32,
+    /// The likelihood ratio in favor of counting the field's words, instead of taking the lexicon's frequencies.
+    count_odds: f32,
     search_credit: SearchCredit,
     frequencies: DenseCounts,
     context_mixer: Mixer<2, 2>,
@@ -78,6 +91,16 @@ pub struct TextStyle {
     is_end: [[BitModel; BitModel::CLASS_COUNT + 1]; POSITION_COUNT],
     is_new: [BitModel; BitModel::CLASS_COUNT + 1],
     is_in_lexicon: BitModel,
+    /// For [`TextModel::code_by_lexicon`]: whether a token is not in the lexicon, and whether it is then new.
+    is_literal: [BitModel; 2],
+}
+
+impl TextStyle {
+    /// Whether the lexicon predicts the field's words about as well as its own counts and contexts, which take several
+    /// times as long.
+    pub fn uses_lexicon_frequencies(&self) -> bool {
+        self.count_odds < 1.0 && self.context_mixer.dense_fraction() >= MAX_DENSE_FRACTION
+    }
 }
 
 impl TextModel {
@@ -96,9 +119,10 @@ impl TextModel {
         self.memory_usage += 5000;
         let (frequencies, context_mixer, frequency_mixer, is_new) = Default::default();
         Box::new(TextStyle {
-            start: self.add_token(&[]),
+            start: self.add_token(&[], 0),
             novelty: 10.0,
             text_count: 0,
+            count_odds: MAX_COUNT_ODDS,
             search_credit: SearchCredit::default(),
             frequencies,
             context_mixer,
@@ -106,6 +130,7 @@ impl TextModel {
             is_end: [Default::default(); POSITION_COUNT],
             is_new,
             is_in_lexicon: BitModel::default(),
+            is_literal: Default::default(),
         })
     }
 
@@ -120,6 +145,9 @@ impl TextModel {
         style.text_count = style.text_count.wrapping_add(1);
         let uses_contexts = style.context_mixer.dense_fraction() < MAX_DENSE_FRACTION
             || style.text_count.is_multiple_of(PROBE_INTERVAL);
+        if !uses_contexts && style.uses_lexicon_frequencies() {
+            return self.code_by_lexicon(coder, style, text, output);
+        }
         // The contexts of the last two tokens, the latest first.
         let mut contexts = uses_contexts.then(|| [self.enter_context(style.start, style); 2]);
         let mut tokens = Tokens::new();
@@ -130,10 +158,8 @@ impl TextModel {
         for position in 0..=MAX_MODELLED_LENGTH {
             coder.check_input()?;
             let token = if C::IS_ENCODER { tokens.next() } else { None };
-            let position_class =
-                position.min(36 + get_half_octave(position as u32 / 16, POSITION_COUNT - 37));
             let history = contexts.map(|[latest, _]| &mut self.contexts[latest].ends_text);
-            if code_flag(coder, token.is_none(), &mut style.is_end[position_class], history) {
+            if code_flag(coder, token.is_none(), &mut style.is_end[classify_position(position)], history) {
                 self.memory_usage += style.frequencies.get_memory_usage() - style_memory;
                 output.extend_from_slice(if C::IS_ENCODER { text } else { &[] });
                 return Ok(());
@@ -143,6 +169,7 @@ impl TextModel {
                 known = self.tokens.find(token);
             }
             let symbol = self.code_token(coder, (token, known), style, contexts, output)?;
+            self.compare_with_lexicon(symbol, style);
             contexts = contexts.map(|[latest, _]| [self.enter_context(symbol, style), latest]);
             if !C::IS_ENCODER {
                 let token = self.tokens.get(symbol);
@@ -177,6 +204,87 @@ impl TextModel {
             + self.contexts.len() * 64
             + self.phrases.get_memory_usage()
             + self.literals.get_memory_usage()
+    }
+
+    /// Like [`TextModel::code`], with the frequencies of the lexicon. It counts only the tokens that the lexicon lacks.
+    fn code_by_lexicon<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        style: &mut TextStyle,
+        text: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        const NO_LEXICON: &str = "only a word of the lexicon lowers count_odds";
+        let (mut tokens, mut indices) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
+        tokens.extend(split_tokens(text));
+        self.lexicon_model.as_ref().expect(NO_LEXICON).find_words(&tokens, &mut indices);
+        let (tokens, indices, start, mut follows_word) = (&tokens[..], &indices[..], output.len(), false);
+        for position in 0..=MAX_MODELLED_LENGTH {
+            coder.check_input()?;
+            if code_flag(
+                coder,
+                position == tokens.len(),
+                &mut style.is_end[classify_position(position)],
+                None,
+            ) {
+                output.extend_from_slice(if C::IS_ENCODER { text } else { &[] });
+                return Ok(());
+            }
+            let index = indices.get(position).copied().flatten();
+            let token = if style.is_literal[0].code(coder, index.is_none()) {
+                let token = tokens.get(position).copied().unwrap_or_default();
+                let symbol = self.code_literal_token(coder, token, style, output)?;
+                self.tokens.get(symbol)
+            } else {
+                let model = self.lexicon_model.as_ref().expect(NO_LEXICON);
+                let index = model.code_any_word(coder, index.unwrap_or(0))?;
+                if C::IS_ENCODER { &[] } else { model.get_word(index) }
+            };
+            if !C::IS_ENCODER {
+                append_token(output, token, &mut follows_word);
+                if token.is_empty() || output.len() - start > MAX_MODELLED_LENGTH {
+                    break;
+                }
+            }
+        }
+        Err(TOO_LONG)
+    }
+
+    /// Codes `token`, which the lexicon lacks. The end of `scratch` is overwritten.
+    fn code_literal_token<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        token: &[u8],
+        style: &mut TextStyle,
+        scratch: &mut Vec<u8>,
+    ) -> Result<u32, DecodeError> {
+        let known = if C::IS_ENCODER { self.tokens.find(token) } else { None };
+        if !style.is_literal[1].code_drifting(coder, known.is_none()) {
+            return Ok(self.literal_frequencies.code(coder, (known.unwrap_or(0), self.tokens.len()), 1));
+        }
+        let start = scratch.len();
+        self.code_spelling(coder, token, scratch)?;
+        let symbol = self.add_token(&scratch[start..], 0);
+        scratch.truncate(start);
+        self.informative_count += 1;
+        self.frequencies.add(symbol, UNIT / 2);
+        self.literal_frequencies.add(symbol, UNIT / 2);
+        Ok(symbol)
+    }
+
+    /// Updates [`TextStyle::count_odds`] with `symbol`, which has just been counted.
+    #[inline]
+    fn compare_with_lexicon(&mut self, symbol: u32, style: &mut TextStyle) {
+        let Some(model) = &self.lexicon_model else { return };
+        let weight = self.weights[symbol as usize];
+        if weight == 0 {
+            return self.literal_frequencies.add(symbol, UNIT / 2);
+        }
+        let count = style.frequencies.get_count(symbol).saturating_sub(UNIT) as f32;
+        let ratio = count * model.get_initial_weight() as f32
+            / ((style.frequencies.total() + UNIT) as f32 * weight as f32);
+        let gain = (1.0 - COUNT_SHARE + COUNT_SHARE * ratio) / MIN_COUNT_GAIN;
+        style.count_odds = (style.count_odds * gain).clamp(1.0 / MAX_COUNT_ODDS, MAX_COUNT_ODDS);
     }
 
     /// Fills the empty `tokens` from `text`. The searches miss the CPU's cache, as do those of the new tokens in the
@@ -244,7 +352,7 @@ impl TextModel {
             style.novelty += 1.0;
             let start = scratch.len();
             let weight = self.code_new_token(coder, token, style, scratch)?;
-            let symbol = self.add_token(&scratch[start..]);
+            let symbol = self.add_token(&scratch[start..], weight.unwrap_or(0));
             scratch.truncate(start);
             self.informative_count +=
                 usize::from(weight.is_none() || style.context_mixer.dense_fraction() < MAX_DENSE_FRACTION);
@@ -287,17 +395,27 @@ impl TextModel {
                 return Ok(Some(weight));
             }
         }
-        if C::IS_TRAINER && !is_literal_sample(self.tokens.len()) {
-            output.extend_from_slice(token);
-        } else {
-            self.literals.code_word(coder, token, output)?;
-        }
-        Ok(None)
+        self.code_spelling(coder, token, output).map(|()| None)
     }
 
-    fn add_token(&mut self, token: &[u8]) -> u32 {
-        self.memory_usage += 40 + token.len();
+    /// Codes `token` as a literal, and appends it to `output`.
+    fn code_spelling<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        token: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        if C::IS_TRAINER && !is_literal_sample(self.tokens.len()) {
+            output.extend_from_slice(token);
+            return Ok(());
+        }
+        self.literals.code_word(coder, token, output)
+    }
+
+    fn add_token(&mut self, token: &[u8], weight: u32) -> u32 {
+        self.memory_usage += 52 + token.len();
         self.context_indices.push(0);
+        self.weights.push(weight);
         self.tokens.push(token)
     }
 
@@ -315,6 +433,12 @@ impl TextModel {
         }
         *index as usize - 1
     }
+}
+
+/// The index in [`TextStyle::is_end`] for the token at `position`.
+#[inline]
+fn classify_position(position: usize) -> usize {
+    position.min(36 + get_half_octave(position as u32 / 16, POSITION_COUNT - 37))
 }
 
 /// Whether an observed token trains the model of literals: all of the first ones, then one in four.

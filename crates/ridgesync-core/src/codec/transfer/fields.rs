@@ -18,7 +18,7 @@ use crate::codec::models::boards::Member;
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
 use crate::codec::shared::dictionary::Base;
-use crate::items::{Address, Location, Register, SlotData, ValueRef};
+use crate::items::{Address, Location, Register, SlotData, ValueRef, compare_names};
 use crate::{DecodeError, Stamp};
 
 /// An explicit stamp is compared with this many earlier ones of its slot.
@@ -96,11 +96,11 @@ struct NameModel {
 }
 
 impl FieldModel {
-    /// Codes the fields and the counter names of `source`, whose location `keys` are descending.
+    /// Codes the fields and the counter names of `source`, which has the registers `sources`. Its location `keys` are descending.
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
-        (source, keys): (&SlotData<'_>, &[Location]),
+        (source, sources, keys): (&SlotData<'_>, &[Register<'_>], &[Location]),
         (slot, item, base): (&SlotContext<'_>, &ItemHistory, Option<&Base<'_>>),
         state: &mut SharedState,
     ) -> Result<Outcome, DecodeError> {
@@ -110,16 +110,14 @@ impl FieldModel {
             Some(winner) if winner.board == Some(slot.board_id) => Outcome::Located,
             Some(_) => Outcome::Departed,
         };
-        let mut sources = SmallVec::<[Register<'_>; 8]>::new();
-        sources.extend(source.content.registers(slot.board_id));
         coder.set_column(Column::PayloadReferences);
         self.fields.clear();
         let mut base = base.filter(|_| outcome != Outcome::Updated);
         if let Some(winner) = winner {
-            self.code_earlier_fields(coder, &sources, (slot, item, winner, outcome), state);
+            self.code_earlier_fields(coder, sources, (slot, item, winner, outcome), state);
             let is_foreign = item.base.as_ref().is_some_and(|(board, _)| *board != slot.board_id);
             base = base.filter(|base| {
-                let is_listed = |name| find_register(&sources, name).is_some();
+                let is_listed = |name| has_register(sources, name);
                 let is_possible = C::IS_ENCODER
                     && base.has_all_names
                     && base.names().all(is_listed)
@@ -165,10 +163,10 @@ impl FieldModel {
             )?;
         }
         self.add_base_fields(base, &mut state.values)?;
-        self.code_addresses(coder, (&sources, keys), (slot, outcome), state)?;
+        self.code_addresses(coder, (sources, keys), (slot, outcome), state)?;
         self.code_values(
             coder,
-            &sources,
+            sources,
             (base.filter(|_| !item.has_only_record()), outcome),
             &mut state.values,
         )?;
@@ -197,21 +195,13 @@ impl FieldModel {
         self.fields.iter_mut().map(|field| [&mut field.register.stamp, &mut field.address.stamp])
     }
 
-    /// The latest version of each field in the last slot and in `earlier`, except those of the receiver's copy.
-    pub fn merge_registers(&self, earlier: &[KnownRegister]) -> SmallVec<[KnownRegister; 8]> {
-        let mut merged = SmallVec::<[KnownRegister; 8]>::from_slice(earlier);
+    /// The fields of the last slot, except those that the receiver's copy has with their values.
+    #[inline]
+    pub fn list_informative_registers(&self) -> impl Iterator<Item = &KnownRegister> {
         let is_informative = |field: &&CodedField| {
             field.provenance != Provenance::Base || field.register.value != KnownRegister::NO_VALUE
         };
-        for &CodedField { register, .. } in self.fields.iter().filter(is_informative) {
-            match merged.iter().position(|other| other.name == register.name) {
-                Some(index) if merged[index].stamp <= register.stamp => merged[index] = register,
-                Some(_) => {}
-                None if merged.len() < MAX_INHERITED_COUNT => merged.push(register),
-                None => break,
-            }
-        }
-        merged
+        self.fields.iter().filter(is_informative).map(|field| &field.register)
     }
 
     /// An estimate of the bytes allocated.
@@ -232,8 +222,7 @@ impl FieldModel {
         let registers = (items.get_registers(&item.registers).iter()).filter(|register| {
             outcome == Outcome::Located || slot.is_compressed || register.stamp <= winner.stamp
         });
-        let is_listed =
-            |register: &KnownRegister| find_register(sources, values.get_name(register.name)).is_some();
+        let is_listed = |register: &KnownRegister| has_register(sources, values.get_name(register.name));
         if registers.clone().next().is_some()
             && self.is_inheriting[2][outcome as usize]
                 .code(coder, C::IS_ENCODER && registers.clone().all(is_listed))
@@ -352,15 +341,20 @@ impl FieldModel {
         base: Option<&Base<'_>>,
         values: &mut ValueModel,
     ) -> Result<(), DecodeError> {
-        let sort_fields = |fields: &mut [CodedField], values: &ValueModel| {
-            fields.sort_unstable_by_key(|field| values.get_name(field.register.name));
+        let compare_fields = |left: &CodedField, right: &CodedField| {
+            compare_names(values.get_name(left.register.name), values.get_name(right.register.name))
         };
-        sort_fields(&mut self.fields, values);
+        if !self.fields.is_sorted_by(|left, right| compare_fields(left, right).is_lt()) {
+            self.fields.sort_unstable_by(compare_fields);
+        }
         let Some(base) = base else { return Ok(()) };
         let mut index = 0;
         for (field, _) in &base.fields {
             let get_name = |field: &CodedField| values.get_name(field.register.name);
-            index += self.fields[index..].iter().take_while(|other| get_name(other) < field.name).count();
+            index += self.fields[index..]
+                .iter()
+                .take_while(|other| compare_names(get_name(other), field.name).is_lt())
+                .count();
             if self.fields.get(index).is_none_or(|other| get_name(other) != field.name) {
                 let name = values.observe_name(field.name);
                 let register = KnownRegister { stamp: field.stamp, name, value: KnownRegister::NO_VALUE };
@@ -460,9 +454,6 @@ impl FieldModel {
     }
 }
 
-/// A search among inherited fields is linear, so an item's further fields stay explicit.
-const MAX_INHERITED_COUNT: usize = 64;
-
 impl CodedField {
     #[inline]
     fn new(register: KnownRegister, provenance: Provenance) -> Self {
@@ -471,8 +462,8 @@ impl CodedField {
 }
 
 #[inline]
-fn find_register<'a>(registers: &[Register<'a>], name: &[u8]) -> Option<Register<'a>> {
-    Some(registers[registers.binary_search_by_key(&name, |register| register.name).ok()?])
+fn has_register(registers: &[Register<'_>], name: &[u8]) -> bool {
+    registers.binary_search_by(|register| compare_names(register.name, name)).is_ok()
 }
 
 /// Whether `source` has the stamp of `known`, and its value if both have one.

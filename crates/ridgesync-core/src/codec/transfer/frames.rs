@@ -7,7 +7,7 @@ use super::TransferContext;
 use super::base::BaseBoards;
 use super::context::SharedState;
 use super::keys::{KeyList, KeyModel};
-use super::pieces::{DifferencePiece, PieceSplitter, SlotPosition};
+use super::pieces::{DifferencePiece, PieceSplitter, SlotPosition, find_segment_end};
 use super::references::ReferencedTasks;
 use super::slots::SlotModel;
 use crate::codec::bulk::MAX_BULK_LENGTH;
@@ -21,7 +21,6 @@ use crate::codec::models::values::ValueModel;
 use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::shared::priming::code_priming;
 use crate::items::SlotDifference;
-use crate::varint::Reader;
 use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
 
 /// A segment has twice the bytes of slots that its frame should take when coded, within these bounds.
@@ -62,6 +61,35 @@ struct ContentModel {
     keys: KeyModel,
     slots: SlotModel,
     key_list: KeyList,
+}
+
+/// The slots of one segment. A decoder has none.
+#[derive(Default)]
+struct Segment<'a> {
+    bytes: &'a [u8],
+    sources: Vec<SlotDifference<'a>>,
+    /// The encoding of each of `sources`.
+    source_bytes: Vec<&'a [u8]>,
+}
+
+impl<'a> Segment<'a> {
+    /// Takes and parses about `target_length` bytes of `slots`, the result of [`PieceSplitter::peek_slots`].
+    fn take(splitter: &mut PieceSplitter, slots: &'a [u8], target_length: usize) -> Self {
+        let capacity = slots.len().min(target_length) / 64 + 2;
+        let (mut sources, mut source_bytes) = (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
+        let end = find_segment_end(slots, target_length, |reader| {
+            let start = reader.remaining;
+            sources.resize_with(sources.len() + 1, SlotDifference::default);
+            let source: &mut SlotDifference<'a> = &mut sources[source_bytes.len()];
+            source.read_in_place(reader).expect("SlotDifference::write wrote the difference");
+            source_bytes.push(&start[..start.len() - reader.remaining.len()]);
+            Ok(source.change.id)
+        });
+        splitter.split_segment(end);
+        source_bytes.truncate(sources.len() - usize::from(end.is_some()));
+        sources.truncate(source_bytes.len());
+        Self { bytes: &slots[..end.map_or(slots.len(), |(length, _)| length)], sources, source_bytes }
+    }
 }
 
 impl TransferModel {
@@ -107,18 +135,18 @@ impl TransferModel {
         let segment_length = target_length.saturating_mul(2).clamp(MIN_SEGMENT_LENGTH, MAX_SEGMENT_LENGTH);
         while let Some((board, position)) = self.board.zip(self.position.take()) {
             coder.check_input()?;
-            let (_, bytes) = source
-                .as_mut()
-                .and_then(|source| source.splitter.take_segment(segment_length))
-                .unwrap_or_default();
+            let slots = source.as_mut().and_then(|source| source.splitter.peek_slots()).unwrap_or_default();
+            let segment =
+                source.as_mut().map(|source| Segment::take(&mut source.splitter, &slots, segment_length));
+            let segment = segment.unwrap_or_default();
             let next_board = source.as_mut().and_then(|source| source.splitter.peek_board());
             coder.set_column(Column::Framing);
             let is_last = self.is_last_segment.code(coder, next_board != Some(position.board));
             let start = output.len();
             let origin = source.as_ref().and_then(|source| source.origin);
             let next =
-                self.code_segment(coder, (&bytes, is_last, origin), (board, &position), &mut output)?;
-            let bytes = if C::IS_ENCODER { &bytes[..] } else { &output[start..] };
+                self.code_segment(coder, (&segment, is_last, origin), (board, &position), &mut output)?;
+            let bytes = if C::IS_ENCODER { segment.bytes } else { &output[start..] };
             checksum = xxh3_64_with_seed(bytes, checksum ^ position.board.0);
             content_length += bytes.len();
             ends.pop_if(|(board, _)| *board == position.board);
@@ -190,23 +218,14 @@ impl TransferModel {
         self.board = Some(index as BoardIndex);
     }
 
-    /// Codes the slots in `bytes`, which start at `position`. Returns the position after them.
+    /// Codes the slots of `segment`, which start at `position`. Returns the position after them.
     fn code_segment<C: Coder>(
         &mut self,
         coder: &mut C,
-        (bytes, is_last, origin): (&[u8], bool, Option<Stamp>),
+        (Segment { sources, source_bytes, .. }, is_last, origin): (&Segment<'_>, bool, Option<Stamp>),
         (board, position): (BoardIndex, &SlotPosition),
         output: &mut Vec<u8>,
     ) -> Result<SlotPosition, DecodeError> {
-        let (mut reader, mut sources, mut source_bytes) =
-            (Reader::new(bytes), Vec::with_capacity(bytes.len().min(MAX_SEGMENT_LENGTH) / 48), Vec::new());
-        while !reader.is_empty() {
-            let start = reader.remaining;
-            sources.resize_with(sources.len() + 1, SlotDifference::default);
-            let result = sources[source_bytes.len()].read_in_place(&mut reader);
-            result.expect("SlotDifference::write wrote the difference");
-            source_bytes.push(&start[..start.len() - reader.remaining.len()]);
-        }
         self.limit_memory();
         let (ContentModel { board: started_board, keys, slots, key_list }, state) =
             (&mut *self.content, &mut self.state);
@@ -219,7 +238,7 @@ impl TransferModel {
             keys.start_board(board, &position.item, state);
             slots.start_board();
         }
-        keys.code(coder, (&sources, is_last), state, key_list)?;
+        keys.code(coder, (sources, is_last), state, key_list)?;
 
         let mut heads = std::mem::take(&mut key_list.heads);
         let mut order: Vec<usize> = (0..heads.len()).collect();

@@ -18,6 +18,9 @@ pub type ItemIndex = u32;
 /// The number of lists in which each board has the items that first appeared on it.
 pub const LIST_COUNT: usize = 3;
 
+/// A search among inherited fields is linear, so an item's further fields stay explicit.
+const MAX_INHERITED_COUNT: usize = 64;
+
 /// A field that an earlier slot has had.
 #[derive(Clone, Copy, Default)]
 pub struct KnownRegister {
@@ -141,12 +144,26 @@ impl ItemTable {
         &self.registers[range.start as usize..range.end as usize]
     }
 
-    /// Stores `registers` for an [`ItemHistory`].
+    /// Merges `added` into [`ItemHistory::registers`], which is `range`. The latest version of each field remains.
     #[inline]
-    pub fn add_registers(&mut self, registers: impl Iterator<Item = KnownRegister>) -> Range<u32> {
-        let start = self.registers.len() as u32;
-        self.registers.extend(registers);
-        start..self.registers.len() as u32
+    pub fn merge_registers<'a>(
+        &mut self,
+        range: &mut Range<u32>,
+        added: impl Iterator<Item = &'a KnownRegister>,
+    ) {
+        for register in added {
+            let registers = self.get_registers(range);
+            match registers.iter().position(|other| other.name == register.name) {
+                Some(index) if registers[index].stamp <= register.stamp => {
+                    self.registers[range.start as usize + index] = *register;
+                }
+                Some(_) => {}
+                None if registers.len() < MAX_INHERITED_COUNT => {
+                    append_element(&mut self.registers, range, *register);
+                }
+                None => break,
+            }
+        }
     }
 
     /// The keys that [`ItemHistory::locations`] refers to.
@@ -155,12 +172,10 @@ impl ItemTable {
         &self.locations[range.start as usize..range.end as usize]
     }
 
-    /// Stores `locations` for an [`ItemHistory`].
+    /// Appends `location` to [`ItemHistory::locations`], which is `range`.
     #[inline]
-    pub fn add_locations(&mut self, locations: &[KnownLocation]) -> Range<u32> {
-        let start = self.locations.len() as u32;
-        self.locations.extend_from_slice(locations);
-        start..self.locations.len() as u32
+    pub fn append_location(&mut self, range: &mut Range<u32>, location: KnownLocation) {
+        append_element(&mut self.locations, range, location);
     }
 
     /// Adds the item with `key`, which exceeds those in the list `list_index` of `board`.
@@ -213,4 +228,16 @@ impl ItemTable {
             + (self.registers.len() + self.expectation_count) * 16
             + self.locations.len() * 24
     }
+}
+
+/// Appends `element` to the list at `range` of `elements`. A list that is not the last one moves to the end.
+#[inline]
+fn append_element<T: Copy>(elements: &mut Vec<T>, range: &mut Range<u32>, element: T) {
+    if range.end as usize != elements.len() {
+        let start = elements.len() as u32;
+        elements.extend_from_within(range.start as usize..range.end as usize);
+        range.start = start;
+    }
+    elements.push(element);
+    range.end = elements.len() as u32;
 }

@@ -78,30 +78,28 @@ impl LocationModel {
         self.retention = BitModel::default();
     }
 
-    /// Codes the keys from the winner down, and returns them in that order. A key that leads to the open arrival of
+    /// Codes the keys `source`, which are descending, into the empty `keys`. A key that leads to the open arrival of
     /// `item` closes it.
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
-        source: &[Location],
+        (source, keys): (&[Location], &mut SmallVec<[Location; 2]>),
         (slot, item): (&SlotContext<'_>, &mut ItemHistory),
         state: &mut SharedState,
-    ) -> Result<SmallVec<[Location; 2]>, DecodeError> {
+    ) -> Result<(), DecodeError> {
         coder.set_column(Column::Shapes);
         self.destinations.clear();
         let (link, has_created) = (classify_link(slot, item), usize::from(slot.created != Stamp::ZERO));
         let count = self.key_counts[slot.class][link][has_created][slot.change_class]
             .code(coder, source.len() as u64);
-        let mut keys = SmallVec::<[Location; 2]>::new();
         if C::IS_ENCODER {
             keys.extend_from_slice(source);
-            keys.sort_unstable_by_key(|key| std::cmp::Reverse(key.rank()));
         } else {
             (0..check_count(count.try_into().unwrap_or(usize::MAX))?)
                 .for_each(|_| keys.push(Location::new(None, Stamp::ZERO)));
         }
         let (mut upper, mut has_flags) = (None, false);
-        for key in &mut keys {
+        for key in keys.iter_mut() {
             coder.check_input()?;
             coder.set_column(Column::Shapes);
             let position = upper.map_or(1 + has_created, |_| 0);
@@ -138,8 +136,8 @@ impl LocationModel {
             }
             upper = Some(key.stamp);
         }
-        record_locations(&keys, (slot, item), &mut state.items);
-        Ok(keys)
+        record_locations(keys, (slot, item), &mut state.items);
+        Ok(())
     }
 }
 
@@ -150,20 +148,14 @@ fn record_locations(
     (slot, item): (&SlotContext<'_>, &mut ItemHistory),
     items: &mut ItemTable,
 ) {
-    let mut locations =
-        SmallVec::<[_; MAX_KNOWN_LOCATION_COUNT + 1]>::from_slice(items.get_locations(&item.locations));
-    let mut has_changed = false;
     for key @ &Location { board, stamp, is_settled, .. } in keys {
         let Some(board) = board.filter(|_| stamp != slot.created) else { continue };
+        let locations = items.get_locations(&item.locations);
         if !locations.iter().any(|known| (known.board, known.stamp) == (board, stamp)) {
             let (has_flag, is_own) = (is_settled || key.has_verdict(), board == slot.board_id);
-            locations.push(KnownLocation { board, stamp, has_flag, is_own });
-            locations.drain(..locations.len().saturating_sub(MAX_KNOWN_LOCATION_COUNT));
-            has_changed = true;
+            item.locations.start += u32::from(locations.len() == MAX_KNOWN_LOCATION_COUNT);
+            items.append_location(&mut item.locations, KnownLocation { board, stamp, has_flag, is_own });
         }
-    }
-    if has_changed {
-        item.locations = items.add_locations(&locations);
     }
 }
 

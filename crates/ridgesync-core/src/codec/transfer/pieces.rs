@@ -94,24 +94,47 @@ impl PieceSplitter {
         self.source.peek().map(|(board, _)| *board)
     }
 
+    /// The slots that the board of the next slot has left.
+    pub(super) fn peek_slots(&mut self) -> Option<Bytes> {
+        self.source.peek().map(|(_, slots)| slots.clone())
+    }
+
     /// Takes the slots of one board up to the first change of id beyond `target_length` bytes.
-    pub(super) fn take_segment(&mut self, target_length: usize) -> Option<(BoardId, Bytes)> {
-        if let Some((board, slots)) = self.source.peek_mut()
-            && slots.len() > target_length
-        {
-            let (mut reader, mut length, mut last_id) = (Reader::new(slots), 0, None);
-            while let Ok(id) = read_id(&mut reader) {
-                if let Some(last_id) = last_id.filter(|&last_id| length >= target_length && last_id != id) {
-                    self.next = Some(SlotPosition::after(*board, last_id));
-                    return Some((*board, slots.split_to(length)));
-                }
-                (length, last_id) = (slots.len() - reader.remaining.len(), Some(id));
-            }
+    fn take_segment(&mut self, target_length: usize) -> Option<(BoardId, Bytes)> {
+        let slots = self.peek_slots().unwrap_or_default();
+        let end = (slots.len() > target_length).then(|| find_segment_end(&slots, target_length, read_id));
+        self.split_segment(end.flatten())
+    }
+
+    /// Takes the slots of one board up to `end`, the result of [`find_segment_end`] for [`PieceSplitter::peek_slots`].
+    pub(super) fn split_segment(&mut self, end: Option<(usize, &[u8])>) -> Option<(BoardId, Bytes)> {
+        if let Some((length, last_id)) = end {
+            let (board, slots) = self.source.peek_mut()?;
+            self.next = Some(SlotPosition::after(*board, last_id));
+            return Some((*board, slots.split_to(length)));
         }
         let segment = self.source.next();
         self.next = self.peek_board().map(|board| SlotPosition { board, item: Vec::new() });
         segment
     }
+}
+
+/// The length of `slots` up to the first change of id beyond `target_length` bytes, and the id before it, if there is such
+/// a change. `read_slot` then also reads the slot that follows. It returns a slot's id.
+pub(super) fn find_segment_end<'a>(
+    slots: &'a [u8],
+    target_length: usize,
+    mut read_slot: impl FnMut(&mut Reader<'a>) -> Result<&'a [u8], DecodeError>,
+) -> Option<(usize, &'a [u8])> {
+    let (mut reader, mut last_id) = (Reader::new(slots), None);
+    while !reader.is_empty() {
+        let (length, id) = (slots.len() - reader.remaining.len(), read_slot(&mut reader).ok()?);
+        if let Some(last_id) = last_id.replace(id).filter(|&last_id| length >= target_length && last_id != id)
+        {
+            return Some((length, last_id));
+        }
+    }
+    None
 }
 
 /// Reads one slot and returns its id.

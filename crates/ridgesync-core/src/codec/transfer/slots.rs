@@ -1,5 +1,7 @@
 //! The difference of one slot whose key both sides have.
 
+use std::cmp::Reverse;
+
 use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext, SlotHead};
@@ -17,7 +19,7 @@ use crate::codec::limits::exceeds_limits;
 use crate::codec::models::boards::BoardIndex;
 use crate::codec::shared::dictionary::Base;
 use crate::codec::shared::slots::SlotClass;
-use crate::items::{ItemKey, Location, SlotDifference, Tallies};
+use crate::items::{ItemKey, Location, Register, SlotDifference, Tallies};
 use crate::varint::Reader;
 use crate::{DecodeError, Stamp};
 
@@ -115,7 +117,10 @@ impl SlotModel {
         };
         let incarnation = self.code_incarnation(coder, change.incarnation, slot.created);
         let link = classify_link(&slot, &item);
-        let mut keys = self.locations.code(coder, &change.list_stored_keys(), (&slot, &mut item), state)?;
+        let mut source_keys = change.list_stored_keys();
+        source_keys.sort_unstable_by_key(|key| Reverse(key.rank()));
+        let mut keys = SmallVec::new();
+        self.locations.code(coder, (&source_keys, &mut keys), (&slot, &mut item), state)?;
         let destination = keys.first().and_then(|key| key.board).filter(|&to| to != board_id);
         let destination_class =
             destination.map_or(0, |to| 1 + usize::from(state.boards.scope().binary_search(&to).is_ok()));
@@ -126,7 +131,10 @@ impl SlotModel {
         if !has_created && !keys.is_empty() {
             base = parse_base();
         }
-        let outcome = self.fields.code(coder, (change, &keys), (&slot, &item, base.as_ref()), state)?;
+        let mut registers = SmallVec::<[Register<'_>; 8]>::new();
+        change.content.registers(board_id).for_each(|register| registers.push(register));
+        let outcome =
+            self.fields.code(coder, (change, &registers, &keys), (&slot, &item, base.as_ref()), state)?;
         let mut result = SlotDifference::default();
         for (index, &name) in self.fields.counter_names.iter().enumerate() {
             coder.check_input()?;
@@ -144,8 +152,13 @@ impl SlotModel {
         let mut move_state = has_move_state
             .then(|| self.move_states.code(coder, change.get_move_state(), (&slot, &keys), state))
             .transpose()?;
-        code_dots(coder, change, (&mut slot, &mut keys, &mut self.fields, move_state.as_mut()), state)?;
-        self.record_item((&slot, item, keys.first().copied()), (head.item, foreign_board), state);
+        code_dots(
+            coder,
+            (change, &source_keys, &registers),
+            (&mut slot, &mut keys, &mut self.fields, move_state.as_mut()),
+            state,
+        )?;
+        self.record_item((&slot, &mut item, keys.first()), (head.item, foreign_board), state);
         if !C::IS_ENCODER {
             let data = &mut result.change;
             keys.sort_unstable_by_key(|key| key.board);
@@ -273,13 +286,13 @@ impl SlotModel {
     #[inline]
     fn record_item(
         &mut self,
-        (slot, mut item, winner): (&SlotContext<'_>, ItemHistory, Option<Location>),
+        (slot, item, winner): (&SlotContext<'_>, &mut ItemHistory, Option<&Location>),
         (index, foreign_board): (Option<u32>, Option<BoardIndex>),
         SharedState { items, .. }: &mut SharedState,
     ) {
         let is_located = winner.is_some_and(|winner| winner.board == Some(slot.board_id));
         let Some(winner) = winner.filter(|winner| !is_located || winner.stamp != slot.created) else {
-            index.into_iter().for_each(|index| *items.get_history(index) = std::mem::take(&mut item));
+            index.into_iter().for_each(|index| std::mem::swap(items.get_history(index), item));
             return;
         };
         let destinations = self.locations.destinations.iter().copied();
@@ -304,8 +317,7 @@ impl SlotModel {
         let [earliest, latest] = item.key_stamps.unwrap_or([winner.stamp; 2]);
         item.key_stamps = Some([earliest.min(winner.stamp), latest.max(winner.stamp)]);
         item.created = item.created.max(slot.created);
-        let registers = self.fields.merge_registers(items.get_registers(&item.registers));
-        item.registers = items.add_registers(registers.into_iter());
-        *items.get_history(index) = item;
+        items.merge_registers(&mut item.registers, self.fields.list_informative_registers());
+        std::mem::swap(items.get_history(index), item);
     }
 }

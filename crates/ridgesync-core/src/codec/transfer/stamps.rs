@@ -1,6 +1,7 @@
 //! The stamps in a transfer. Most lie between two other stamps of their item, and many occur twice on a board.
 
 use super::times::{Interval, TimeHistogram};
+use crate::codec::entropy::counts::find_last_index;
 use crate::codec::entropy::numbers::{BitModel, UnaryModel, code_tree, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::stamps::TailModel;
@@ -51,8 +52,9 @@ pub struct StampModel {
     origin_s: i64,
     /// For stamps of the current board's own entries, of arrivals, of other writes, and of other creates.
     histograms: [TimeHistogram; 4],
-    /// The current board's stamps so far, ascending: those of its own entries, and the others.
-    lists: [Vec<Stamp>; 2],
+    /// The current board's stamps so far, ascending: those of its own entries, and the others. Each is a
+    /// [`Stamp::to_bits`], so a stamp with further elements is not listed.
+    lists: [Vec<u64>; 2],
     /// Whether the current board's stamps were near their neighbors.
     near_history: BitModel,
     roles: [RoleModel; ROLE_COUNT],
@@ -82,7 +84,8 @@ impl StampModel {
     /// Starts a board, on which `stamps` are known to occur.
     pub fn start_board(&mut self, stamps: impl Iterator<Item = Stamp>) {
         self.lists.iter_mut().for_each(Vec::clear);
-        self.lists[0].extend(stamps.take(MAX_LIST_LENGTH));
+        self.lists[0]
+            .extend(stamps.filter(|stamp| !stamp.has_tail()).map(Stamp::to_bits).take(MAX_LIST_LENGTH));
         self.lists[0].sort_unstable();
         self.lists[0].dedup();
         self.near_history = BitModel::default();
@@ -91,8 +94,8 @@ impl StampModel {
     /// Notes that `stamp`, which was coded otherwise, is that of an entry on the current board.
     pub fn observe_stamp(&mut self, stamp: Stamp) {
         let list = &mut self.lists[0];
-        if let (Err(index), ..MAX_LIST_LENGTH) = (list.binary_search(&stamp), list.len()) {
-            list.insert(index, stamp);
+        if let Err(index) = list.binary_search(&stamp.to_bits()) {
+            insert_stamp(list, index, stamp);
         }
     }
 
@@ -161,28 +164,49 @@ impl StampModel {
             StampRole::Create | StampRole::Departure | StampRole::LosingKey | StampRole::Write => (0, 0),
         };
         let list = &mut self.lists[list_index];
-        let start = list.partition_point(|&stamp| to_offset(stamp) < bounds.first);
-        let listed =
-            &list[start..][..list[start..].partition_point(|&stamp| to_offset(stamp) <= bounds.last)];
-        let index = if C::IS_ENCODER { listed.binary_search(&stamp).ok() } else { None };
+        let to_offset = |bits: u64| to_offset(Stamp::from_bits(bits));
+        let start = count_prefix(list, |bits| to_offset(bits) < bounds.first);
+        let listed = &list[start..][..count_prefix(&list[start..], |bits| to_offset(bits) <= bounds.last)];
+        let rank = if C::IS_ENCODER { count_prefix(listed, |bits| bits < stamp.to_bits()) } else { 0 };
+        let is_listed = listed.get(rank) == Some(&stamp.to_bits()) && !stamp.has_tail();
         let length_class = get_width(listed.len() as u64 / 2, LENGTH_CLASS_COUNT - 1);
-        if !listed.is_empty()
-            && model.is_listed[usize::from(is_near)][length_class].code(coder, index.is_some())
-        {
-            return Ok(listed[coder.code_index(index.unwrap_or(0), listed.len())?]);
+        if !listed.is_empty() && model.is_listed[usize::from(is_near)][length_class].code(coder, is_listed) {
+            return Ok(Stamp::from_bits(listed[coder.code_index(rank, listed.len())?]));
         }
         let offset = match is_near {
             true => bounds.code_uniform(coder, offset),
             false => self.histograms[histogram_index].code(coder, offset, bounds),
         };
-        let index = start + listed.partition_point(|&stamp| to_offset(stamp) < offset);
-        let is_second_listed = list.get(index).is_some_and(|&stamp| to_offset(stamp) == offset);
+        let index = start
+            + match C::IS_ENCODER {
+                true => {
+                    rank - listed[..rank].iter().rev().take_while(|&&bits| to_offset(bits) == offset).count()
+                }
+                false => count_prefix(listed, |bits| to_offset(bits) < offset),
+            };
+        let is_second_listed = list.get(index).is_some_and(|&bits| to_offset(bits) == offset);
         let (model, seconds) =
             (&mut self.counters[usize::from(is_second_listed)], (origin_s + offset) as u64);
         let stamp = self.tails.code(coder, stamp, seconds, |coder, counter| model.code(coder, counter));
-        if list.len() < MAX_LIST_LENGTH {
-            list.insert(index + list[index..].iter().take_while(|&&other| other < stamp).count(), stamp);
-        }
+        let index = index + list[index..].iter().take_while(|&&bits| bits < stamp.to_bits()).count();
+        insert_stamp(list, index, stamp);
         Ok(stamp)
+    }
+}
+
+/// The number of elements of `list` for which `predicate` holds. It holds for a prefix, which often is all or none.
+#[inline(always)]
+fn count_prefix(list: &[u64], predicate: impl Fn(u64) -> bool) -> usize {
+    match list {
+        [first, ..] if !predicate(*first) => 0,
+        [.., last] if predicate(*last) => list.len(),
+        _ => find_last_index(0..list.len(), |count| predicate(list[count - 1])),
+    }
+}
+
+#[inline]
+fn insert_stamp(list: &mut Vec<u64>, index: usize, stamp: Stamp) {
+    if list.len() < MAX_LIST_LENGTH && !stamp.has_tail() {
+        list.insert(index, stamp.to_bits());
     }
 }

@@ -178,20 +178,24 @@ impl WriterModel {
         Ok(())
     }
 
-    /// Codes the writer `id` of a version, whose board has had the devices `counts`. Returns it with its last known sequence
-    /// number, and its device's index.
-    fn code_version_writer<C: Coder>(
+    /// Codes the device `id` of a version, whose board has had the devices `counts`, and returns it with its index.
+    #[inline]
+    fn code_version_device<C: Coder>(
         &mut self,
         coder: &mut C,
-        id: WriterId,
+        id: DeviceId,
         counts: &mut SparseCounts,
         guess: Option<Guess>,
-    ) -> Result<(Dot, WriterIndex), DecodeError> {
+    ) -> Result<(WriterIndex, DeviceId), DecodeError> {
         let has_few_samples = counts.total() < 4 * counts.cells().len() as u32 + 1;
-        let index = self.code_device(coder, id.device(), (VERSION, has_few_samples), (counts, guess))?;
-        let run_index = self.code_run(coder, index, id, VERSION)?;
-        let run = &self.devices[index as usize].runs[run_index];
-        Ok((Dot::new(run.id, run.sequence), index))
+        let index = self.code_device(coder, id, (VERSION, has_few_samples), (counts, guess))?;
+        Ok((index, if C::IS_ENCODER { id } else { self.devices[index as usize].id }))
+    }
+
+    /// The last known sequence number of `writer`, which belongs to the device at `index`.
+    fn find_last_sequence(&self, index: WriterIndex, writer: WriterId) -> u32 {
+        let mut runs = self.devices[index as usize].runs.iter().rev().take(MAX_RUN_AGE);
+        runs.find(|run| run.id == writer).map_or(0, |run| run.sequence)
     }
 
     /// An estimate of the bytes allocated.
