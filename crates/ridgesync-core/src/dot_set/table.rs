@@ -33,7 +33,9 @@ pub(crate) struct WriterTable(Option<Arc<Contents>>);
 
 #[derive(Clone, Default)]
 struct Contents {
-    devices: HashMap<DeviceId, DeviceRows>,
+    /// In the order of insertion, which mostly ascends. A pass over a set's devices then reads consecutive memory.
+    devices: Vec<DeviceRows>,
+    device_indices: HashMap<DeviceId, u32>,
     writer_count: usize,
     dot_count: u64,
     hash: u128,
@@ -44,6 +46,8 @@ struct DeviceRows {
     rows: Arc<[u64]>,
     /// The position of the last dot. With it, most look-ups of a span read no row.
     dot_count: u32,
+    /// The last of `rows`, or 0. With it, a look-up of a later writer reads no row.
+    last_row: u64,
     hash: u128,
     /// See [`DeviceTable::previous_hash`].
     previous_hash: u128,
@@ -52,8 +56,8 @@ struct DeviceRows {
 impl DeviceRows {
     #[inline]
     fn as_table(&self, device: DeviceId) -> DeviceTable<'_> {
-        let Self { ref rows, dot_count, ref hash, ref previous_hash } = *self;
-        DeviceTable { device, rows, dot_count, hash, previous_hash }
+        let Self { ref rows, dot_count, last_row, ref hash, ref previous_hash } = *self;
+        DeviceTable { device, rows, dot_count, last_row, hash, previous_hash }
     }
 }
 
@@ -82,9 +86,12 @@ impl WriterTable {
 
     #[inline]
     pub(super) fn get_device(&self, device: DeviceId) -> DeviceTable<'_> {
-        match self.0.as_ref().and_then(|contents| contents.devices.get(&device)) {
+        let contents = self.0.as_deref();
+        match contents
+            .and_then(|contents| contents.devices.get(*contents.device_indices.get(&device)? as usize))
+        {
             Some(rows) => rows.as_table(device),
-            None => DeviceTable { device, rows: &[], dot_count: 0, hash: &0, previous_hash: &0 },
+            None => DeviceTable { device, rows: &[], dot_count: 0, last_row: 0, hash: &0, previous_hash: &0 },
         }
     }
 
@@ -107,14 +114,17 @@ impl WriterTable {
                 }
                 rows.push(create_row(writer, sequence));
             }
-            let old_rows = contents.devices.remove(&device).unwrap_or_default();
-            let old = old_rows.as_table(device);
+            let index = *contents.device_indices.entry(device).or_insert_with(|| {
+                contents.devices.push(DeviceRows::default());
+                contents.devices.len() as u32 - 1
+            }) as usize;
+            let old = contents.devices[index].as_table(device);
             let new_rows = old.insert_rows(&mut rows)?;
             let new = new_rows.as_table(device);
             contents.writer_count += new.rows.len() - old.rows.len();
             contents.dot_count += u64::from(new.count_dots() - old.count_dots());
             contents.hash = contents.hash.wrapping_sub(*old.hash).wrapping_add(*new.hash);
-            contents.devices.insert(device, new_rows);
+            contents.devices[index] = new_rows;
         }
         Ok(Self((contents.writer_count > 0).then(|| Arc::new(contents))))
     }
@@ -133,6 +143,8 @@ pub(super) struct DeviceTable<'a> {
     /// Each has a writer's run in the high bits, and the position of its last dot in the low ones.
     rows: &'a [u64],
     dot_count: u32,
+    /// See [`DeviceRows::last_row`].
+    last_row: u64,
     /// The hash of all its dots.
     hash: &'a u128,
     /// That hash before the last extension if it only appended dots, and otherwise 0. With it, converting a set to the
@@ -149,6 +161,9 @@ impl<'a> DeviceTable<'a> {
     /// The position of the dot before the first of `writer`, and the number of dots of `writer`.
     #[inline]
     pub fn locate_writer(self, writer: WriterId) -> (u32, u32) {
+        if self.last_row >> POSITION_BITS < writer.run() {
+            return (self.dot_count, 0);
+        }
         let index = self.find_row(|row| row >> POSITION_BITS < writer.run());
         let offset = self.count_dots_before_row(index);
         let row = self.rows.get(index).filter(|&row| row >> POSITION_BITS == writer.run());
@@ -289,7 +304,14 @@ impl<'a> DeviceTable<'a> {
             hash = hash.wrapping_add(range.compute_hash());
         }
         rows.extend(self.rows[copied_count..].iter().map(|row| row + u64::from(growth)));
-        Ok(DeviceRows { rows: rows.into(), dot_count: self.dot_count + growth, hash, previous_hash })
+        let last_row = rows.last().copied().unwrap_or(0);
+        Ok(DeviceRows {
+            rows: rows.into(),
+            dot_count: self.dot_count + growth,
+            last_row,
+            hash,
+            previous_hash,
+        })
     }
 
     /// The index of the first row for which `is_before` is false. Most searches end at the first or the last row.

@@ -5,6 +5,7 @@
 
 mod model;
 mod parts;
+mod short_words;
 mod training;
 
 use std::fmt;

@@ -1,7 +1,7 @@
 //! Codes a word of a lexicon in proportion to its frequency among all words, or among those that a stream has not had.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Lexicon;
 use super::parts::visit_words;
+use super::short_words::{Key, MAX_SHORT_LENGTH, ShortWords};
 use crate::DecodeError;
 use crate::codec::entropy::counts::find_last_index;
 use crate::codec::entropy::range_coder::Coder;
@@ -23,6 +24,8 @@ pub const TOTAL_WEIGHT: u64 = 1 << 23;
 #[derive(Default)]
 pub struct WordTable {
     words: Interner,
+    /// Only an encoder with much text builds it, for [`LexiconModel::find_words`].
+    short_words: OnceLock<ShortWords>,
     runs: Vec<Run>,
     /// For each part, the number of words up to its end.
     part_ends: Vec<u32>,
@@ -116,12 +119,15 @@ impl LexiconModel {
     /// Appends the result of [`LexiconModel::find_word`] for each of `words` to `indices`.
     #[inline]
     pub fn find_words(&self, words: &[&[u8]], indices: &mut impl Extend<Option<u32>>) {
-        let table = &self.table.words;
-        let hashes: SmallVec<[u32; 32]> = words.iter().map(|word| table.compute_hash(word)).collect();
-        table.prefetch(hashes.iter().copied());
-        let find_word =
-            |(word, &hash)| table.find_hashed(word, hash).filter(|&index| index < self.word_count);
-        indices.extend(words.iter().copied().zip(&hashes).map(find_word));
+        let all_words = &self.table.words;
+        let create_table = || ShortWords::new((0..all_words.len()).map(|index| all_words.get(index)));
+        let table = self.table.short_words.get_or_init(create_table);
+        let keys: SmallVec<[Key; 32]> = words.iter().map(|word| Key::new(word)).collect();
+        table.prefetch(&keys);
+        indices.extend(words.iter().zip(&keys).map(|(word, &key)| match word.len() {
+            ..=MAX_SHORT_LENGTH => table.find(key).filter(|&index| index < self.word_count),
+            _ => self.find_word(word),
+        }));
     }
 
     /// The word at `index`.

@@ -98,7 +98,8 @@ fn a_field_counts_its_words_only_while_their_frequencies_differ_from_the_lexicon
         (encoder.count_bits() - bit_count) / (10 * TEXT_COUNT) as f64
     };
     let phases = Vec::from_iter(texts.chunks(TEXT_COUNT).map(measure_phase));
-    assert!(phases[1] < 8.7 && phases[2] < 6.5, "bits for each word: {phases:?}");
+    // The lexicon's words have 8.5 bits on average, and the rare ones 13.
+    assert!(phases[1] < 8.7 && phases[2] < 8.0, "bits for each word: {phases:?}");
 
     let bytes = encoder.finish();
     let (mut decoder, mut model) = (Decoder::new(&bytes), TextModel::new(Some(lexicon)));

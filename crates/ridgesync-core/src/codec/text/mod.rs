@@ -216,8 +216,10 @@ impl TextModel {
     ) -> Result<(), DecodeError> {
         const NO_LEXICON: &str = "only a word of the lexicon lowers count_odds";
         let (mut tokens, mut indices) = (SmallVec::<[_; 32]>::new(), SmallVec::<[_; 32]>::new());
-        tokens.extend(split_tokens(text));
-        self.lexicon_model.as_ref().expect(NO_LEXICON).find_words(&tokens, &mut indices);
+        if C::IS_ENCODER {
+            tokens.extend(split_tokens(text));
+            self.lexicon_model.as_ref().expect(NO_LEXICON).find_words(&tokens, &mut indices);
+        }
         let (tokens, indices, start, mut follows_word) = (&tokens[..], &indices[..], output.len(), false);
         for position in 0..=MAX_MODELLED_LENGTH {
             coder.check_input()?;

@@ -27,6 +27,10 @@ use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
 const MIN_SEGMENT_LENGTH: usize = 256;
 const MAX_SEGMENT_LENGTH: usize = 32 << 10;
 
+/// An encoder reserves its tables for one item that moves in this many bytes, which saves copying them as they grow.
+const BYTES_PER_MOVED_ITEM: usize = 1024;
+const MAX_RESERVED_ITEM_COUNT: usize = 1 << 16;
+
 /// What only an encoder has.
 pub struct Source {
     pub splitter: PieceSplitter,
@@ -190,7 +194,10 @@ impl TransferModel {
         let min_index = self.state.boards.scope().partition_point(|&board| board < start.board);
         self.code_next_board(coder, first_board, min_index, &start);
         if self.position.is_some() {
-            let SharedState { base, boards, values, references, .. } = &mut self.state;
+            let SharedState { base, boards, values, references, items, dots, .. } = &mut self.state;
+            let item_count = (expected_length / BYTES_PER_MOVED_ITEM).min(MAX_RESERVED_ITEM_COUNT);
+            items.reserve(item_count);
+            dots.reserve(item_count * 2);
             *values = ValueModel::new(code_lexicon(coder, &std::mem::take(&mut self.lexicons))?);
             *references = ReferencedTasks::load(&std::mem::take(&mut self.references), values).into();
             base.unchanged_slots =

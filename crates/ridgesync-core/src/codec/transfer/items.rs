@@ -119,6 +119,14 @@ pub struct ItemTable {
 }
 
 impl ItemTable {
+    /// Reserves memory for about `item_count` items.
+    pub fn reserve(&mut self, item_count: usize) {
+        self.items.reserve(item_count);
+        self.indices.reserve(item_count);
+        self.registers.reserve(item_count * 5);
+        self.locations.reserve(item_count * 2);
+    }
+
     /// The item with `key`.
     #[inline]
     pub fn find(&self, key: ItemKey<'_>) -> Option<ItemIndex> {

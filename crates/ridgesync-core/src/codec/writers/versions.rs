@@ -118,6 +118,12 @@ impl DotModel {
         Ok(())
     }
 
+    /// Reserves memory for about `dot_count` dots.
+    pub fn reserve(&mut self, dot_count: usize) {
+        self.candidates.reserve(dot_count.min(MAX_RECORD_COUNT));
+        self.candidate_indices.reserve(dot_count.min(MAX_RECORD_COUNT));
+    }
+
     /// Records the dot of `stamp`, which was coded otherwise.
     pub fn observe_stamp(&mut self, stamp: Stamp, item: u64, board: BoardIndex) {
         let Some(dot) = stamp.dot() else { return };
