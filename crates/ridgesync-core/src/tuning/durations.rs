@@ -169,11 +169,13 @@ define_durations! {
     ServeDurations {
         /// A response of relay data that waits for memory checks this often.
         memory_check_interval_ms = 1_500, 100..=5_000;
-        /// A request whose response another session is encoding checks this often.
+        /// A response that has held its entries for this long waits for its link, so no other waits for its memory.
+        max_encoding_ms = 10_000, 0..=20_000;
+        /// A request that waits for another session's encoding checks this often.
         shared_transfer_interval_ms = 300, 50..=2_000;
         /// No request overtakes one that has waited this much longer.
         max_head_start_ms = 60_000, 0..=60_000;
-        /// A group that shares a transfer waits this long after its start for the uploads of all members.
+        /// A group that shares a transfer waits this long after the first upload of a member for those of the others.
         max_upload_wait_ms = 20_000, 0..=60_000;
         /// A share of the repairs that has had no receipt for this long is handed to another tablet.
         repair_claim_lifetime_ms = 15_000, 1_000..=60_000;
@@ -185,8 +187,8 @@ define_durations! {
         lexicon_interval_s = 14 * 86_400, 3_600..=28 * 86_400;
         /// A device that has not reported for this long has left the fleet, or changed its boards.
         report_lifetime_s = 6 * 86_400, 86_400..=14 * 86_400;
-        /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the
-        /// first has waited this long. With 0, a single request takes that path too.
+        /// Requests for about the same boards share one state transfer, which is longer than each one's own, once one
+        /// has waited this long for a planner. With 0, a single request takes that path too.
         min_shared_wait_ms = 1_000;
         /// The longest time for which a short response on the active boards waits for a bulk transfer.
         max_urgent_delay_ms = 1_500;

@@ -39,9 +39,13 @@ pub struct Tuning {
     pub max_backlog_count: u32,
     /// One tablet's upload causes fewer repair entries than this. An archive divides more among its sessions.
     pub max_undivided_repair_count: usize,
-    /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned. Those on
-    /// the peers' active boards get shorter as they approach the same amount.
+    /// From this many waiting requests for state transfers on, crew mates share theirs although none has waited for the CPU yet.
+    pub min_sharing_request_count: usize,
+    /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned. The other
+    /// responses hold as many bytes of entries together.
     pub max_planned_bytes: usize,
+    /// A response with more bytes of entries reads them in batches, and so uses neither a dictionary nor a state transfer.
+    pub max_loaded_length: usize,
     /// Up to this many notices are sent without finding out which of them the peer lacks.
     pub max_unsummarized_notice_count: usize,
     /// An archive considers training a lexicon once a session has sent this many bytes. On an uplink, a tablet downloads
@@ -84,7 +88,9 @@ impl Default for Tuning {
             max_set_range_count: 16_384,
             max_backlog_count: 3_000,
             max_undivided_repair_count: 48,
+            min_sharing_request_count: 64,
             max_planned_bytes: 512 << 20,
+            max_loaded_length: 256 << 20,
             max_unsummarized_notice_count: 16,
             min_lexicon_session_bytes: 32 << 10,
             lexicon: TrainingLimits::default(),
@@ -122,6 +128,7 @@ impl Tuning {
             max_set_range_count: choose(7, [1, 4, default.max_set_range_count]),
             max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
+            max_loaded_length: choose(12, [1_024, default.max_loaded_length, default.max_loaded_length]),
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
             min_lexicon_session_bytes: choose(31, [default.min_lexicon_session_bytes as usize, 0, 512])
                 as u64,

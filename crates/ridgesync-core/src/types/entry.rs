@@ -22,7 +22,7 @@ use crate::{BoardId, DecodeError, Dot, Stamp, WriterId};
 pub const MAX_ENTRY_LENGTH: usize = 16 << 20;
 
 /// The bytes that an entry occupies on disk besides its body.
-const ENTRY_OVERHEAD_BYTES: u64 = 12;
+pub(crate) const ENTRY_OVERHEAD_BYTES: u64 = 12;
 
 /// A varint of 0 that is not minimal, so no other body starts with it.
 const TAGGED_TRIMMED_PREFIX: [u8; 2] = [0x80, 0];

@@ -106,9 +106,8 @@ fn the_repairs_of_an_upload_refer_to_the_values_that_the_tablet_has() {
 
 const MATES: [usize; 3] = [3, 4, 5];
 
-/// The mates show the same archived cut, one has a further board, and each has edited and moved the tasks that the others have too. They all dial
-/// the archive, which plans nothing for `wait_ms`. Returns the network once they are current.
-fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
+/// The mates show the same archived cut, one has a further board, and each has edited and moved the tasks that the others have too.
+fn create_mates(seed: u64) -> Fleet {
     let mut fleet = Fleet::new(&["ABCD", "ABCD", "BC", "AB", "ABD", "AB", "*"]);
     fleet.random = rand::SeedableRng::seed_from_u64(seed);
     for device in MATES {
@@ -130,8 +129,12 @@ fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
     (0..150).for_each(|index| commit_random_operation(&mut fleet, MATES[index % 3], task_count));
     write_history(&mut fleet);
     (0..150).for_each(|index| commit_random_operation(&mut fleet, MATES[index % 3], task_count));
+    fleet
+}
 
-    let mut network = Network::new(fleet, ARCHIVE);
+/// The mates all dial the archive, which plans nothing for `wait_ms`. Returns the network once they are current.
+fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
+    let mut network = Network::new(create_mates(seed), ARCHIVE);
     MATES.into_iter().for_each(|device| network.dial_archive(device));
     network.links.iter_mut().for_each(|link| link.allow_listener_work(None));
     network.run_for(wait_ms);
@@ -143,33 +146,82 @@ fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
     network
 }
 
+/// All mates have got one transfer, and have the sums of the archive.
+fn assert_shared_transfer(network: &mut Network, seed: u64) {
+    let get_count = |device: usize, path| network.hubs[device].get_path_count(path);
+    assert_eq!(get_count(ARCHIVE, ProtocolPath::TransferShared), 3, "seed {seed}");
+    assert_eq!(MATES.map(|device| get_count(device, ProtocolPath::DictionaryFailed)), [0; 3], "seed {seed}");
+    let fleet = &mut network.fleet;
+    (0..6).for_each(|round| _ = fleet.run_meeting(MATES[round % 3], ARCHIVE, false));
+    for device in MATES {
+        assert_current(fleet, device);
+        assert_eq!(fleet.hash_board(MATES[1], 'D'), fleet.hash_board(ARCHIVE, 'D'));
+        for board in ['A', 'B'].map(|name| fleet.boards[&name]) {
+            let [actual, expected] = [device, ARCHIVE].map(|device| {
+                let state = fleet.replicas[device].view().boards()[&board].clone();
+                let slots = state.slots().map(|slot| slot.parse());
+                let sums = slots.map(|slot| (slot.tallies, slot.counters.first().map(|counter| counter.sum)));
+                sums.collect::<Vec<_>>()
+            });
+            assert_eq!(actual, expected, "seed {seed}");
+        }
+    }
+}
+
 #[test]
 fn mates_that_wait_for_a_planner_share_one_transfer_and_count_their_own_entries_once() {
     for seed in 0..24 {
         let mut network = catch_up_mates(seed, 3_000);
-        let get_count = |device: usize, path| network.hubs[device].get_path_count(path);
-        assert_eq!(get_count(ARCHIVE, ProtocolPath::TransferShared), 3, "seed {seed}");
-        assert_eq!(
-            MATES.map(|device| get_count(device, ProtocolPath::DictionaryFailed)),
-            [0; 3],
-            "seed {seed}"
-        );
-        let fleet = &mut network.fleet;
-        (0..6).for_each(|round| _ = fleet.run_meeting(MATES[round % 3], ARCHIVE, false));
-        for device in MATES {
-            assert_current(fleet, device);
-            assert_eq!(fleet.hash_board(MATES[1], 'D'), fleet.hash_board(ARCHIVE, 'D'));
-            for board in ['A', 'B'].map(|name| fleet.boards[&name]) {
-                let [actual, expected] = [device, ARCHIVE].map(|device| {
-                    let state = fleet.replicas[device].view().boards()[&board].clone();
-                    let slots = state.slots().map(|slot| slot.parse());
-                    let sums =
-                        slots.map(|slot| (slot.tallies, slot.counters.first().map(|counter| counter.sum)));
-                    sums.collect::<Vec<_>>()
-                });
-                assert_eq!(actual, expected, "seed {seed}");
-            }
+        assert_shared_transfer(&mut network, seed);
+    }
+}
+
+/// One mate has a long upload, and the archive shares transfers from `request_count` waiting requests on.
+fn connect_mates_with_long_upload(seed: u64, request_count: usize) -> Network {
+    let mut fleet = create_mates(seed);
+    (fleet.tuning.min_sharing_request_count, fleet.tuning.min_transfer_gain_bits) = (request_count, 0);
+    fleet.restart(ARCHIVE);
+    (0..10).for_each(|index| fleet.create_large_item(MATES[0], 'A', &format!("long-{index}"), 1, 5_000));
+    let mut network = Network::new(fleet, ARCHIVE);
+    MATES.into_iter().for_each(|device| network.dial_archive(device));
+    network.links.iter_mut().for_each(|link| link.allow_listener_work(None));
+    network.run_for(1_200);
+    network.links.iter_mut().for_each(|link| link.allow_listener_work(Some(Work::RelayData)));
+    network
+}
+
+#[test]
+fn among_many_requests_mates_wait_for_a_long_upload_and_share_one_transfer() {
+    for seed in 0..3 {
+        let mut network = connect_mates_with_long_upload(seed, 3);
+        network.complete_meetings();
+        assert_shared_transfer(&mut network, seed);
+    }
+}
+
+#[test]
+fn mates_stop_waiting_for_a_stalled_upload() {
+    let mut network = connect_mates_with_long_upload(1, 3);
+    network.links[0].is_stalled = true;
+    network.run_for(40_000);
+    assert!(network.links[1..].iter().all(|link| link.get_dialer_progress().is_current));
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::TransferShared), 2);
+}
+
+#[test]
+fn mates_whose_uploads_are_archived_share_one_transfer() {
+    for seed in 0..3 {
+        let mut network = Network::new(create_mates(seed), ARCHIVE);
+        for is_cut in [true, false] {
+            network.links.clear();
+            MATES.into_iter().for_each(|device| network.dial_archive(device));
+            network.links.iter_mut().for_each(|link| link.allow_listener_work(None));
+            network.run_for(if is_cut { 5_000 } else { 3_000 });
+            assert!(MATES.iter().all(|device| network.fleet.get_status(*device).unarchived_count == 0));
         }
+        network.links.iter_mut().for_each(|link| link.allow_listener_work(Some(Work::RelayData)));
+        network.complete_meetings();
+        assert_shared_transfer(&mut network, seed);
     }
 }
 

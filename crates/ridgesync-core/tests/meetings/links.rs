@@ -3,7 +3,9 @@
 use std::collections::VecDeque;
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig, UnansweredProbe, Work};
+use ridgesync_core::{
+    Context, DeviceId, Hub, MemoryStore, Progress, Session, SessionConfig, UnansweredProbe, Work,
+};
 
 use crate::fleet::Fleet;
 
@@ -40,6 +42,8 @@ pub struct Link {
     pub is_stalled: bool,
     /// Its rate, if that differs from the byte limit of the others.
     pub bytes_per_tick: Option<usize>,
+    /// The listener's responses read this store instead of its replica's.
+    pub listener_store: Option<MemoryStore>,
 }
 
 impl Link {
@@ -100,6 +104,7 @@ impl Network {
             queued_until_ms: 0,
             is_stalled: false,
             bytes_per_tick: (round_trip_ms < TICK_MS).then_some(WIFI_BYTES_PER_TICK),
+            listener_store: None,
         });
     }
 
@@ -144,7 +149,9 @@ impl Network {
                     while let Some(bytes) = output {
                         link.delayed[1 - side].push_back((now.monotonic_ms + link.latency_ms, bytes));
                         apply_deliveries(replica, session.take_deliveries(), now).unwrap();
-                        let context = Context { view: &replica.view(), store: replica.store(), now };
+                        let store =
+                            link.listener_store.as_ref().filter(|_| side == 1).unwrap_or(replica.store());
+                        let context = Context { view: &replica.view(), store, now };
                         output = match side == 1 && now.monotonic_ms < link.queued_until_ms {
                             true => session.poll_keep_alive(now),
                             false => {

@@ -5,6 +5,7 @@ mod alerts;
 mod board_mirrors;
 mod budgets;
 mod bundles;
+mod catch_up_memory;
 mod clocks;
 mod coalescing;
 mod compression;

@@ -129,20 +129,6 @@ fn a_long_directory_delays_no_entry_and_arrives_in_one_complete_meeting() {
 }
 
 #[test]
-fn a_catch_up_above_the_memory_limit_arrives_in_several_responses() {
-    let mut fleet = Fleet::new(&["*", "A", "A"]);
-    (fleet.tuning.max_planned_bytes, fleet.tuning.min_long_span) = (1, 1);
-    fleet.restart(ARCHIVE);
-    (0..80).for_each(|index| fleet.create_large_item(2, 'A', &index.to_string(), 1, 20_000));
-    fleet.run_meeting(2, ARCHIVE, false);
-    let mut network = Network::new(fleet, ARCHIVE);
-    network.connect([TABLET, ARCHIVE], 1);
-    network.complete_meetings();
-    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
-    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::LongCatchUp), 3);
-}
-
-#[test]
 fn a_staged_transfer_outlasts_the_creation_of_a_board() {
     let (mut fleet, author) = (Fleet::new(&["*", "A", "A"]), 2);
     allow_transfers(&mut fleet, &[ARCHIVE]);
@@ -197,21 +183,4 @@ fn many_join_requests_delay_neither_a_catch_up_nor_each_other_for_good() {
         fleet.run_meeting(joiner, tablet, false);
         assert!(fleet.replicas[joiner].view().get_board(board).is_ok(), "device {joiner} is still joining");
     }
-}
-
-#[test]
-fn trimmed_history_above_the_memory_limit_arrives_in_several_responses() {
-    let (mut fleet, [author, relay]) = (Fleet::new(&["*", "A", "AB", "A"]), [2, 3]);
-    fleet.tuning.max_planned_bytes = 1;
-    fleet.restart(relay);
-    (0..80).for_each(|index| fleet.create_large_item(author, 'A', &index.to_string(), 1, 20_000));
-    for device in [author, relay] {
-        fleet.run_meeting(device, ARCHIVE, false);
-    }
-    let mut network = Network::new(fleet, ARCHIVE);
-    network.connect([TABLET, relay], 1);
-    network.run_until(400, |network| network.links[0].get_dialer_progress().expected_entries > 0);
-    assert!(network.links[0].get_dialer_progress().expected_entries <= 27);
-    network.complete_meetings();
-    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
 }

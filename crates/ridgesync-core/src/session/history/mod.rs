@@ -3,6 +3,7 @@
 //! A catch-up delivers about 4% of the entries that it spans, but needs the stamps and dependencies of all.
 //! An archive therefore keeps one [`SharedHistory`] for all its sessions (journal/decisions/archive-planning.md).
 
+mod headers;
 mod segment;
 mod shared;
 #[cfg(test)]
@@ -12,14 +13,16 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use foldhash::HashSet;
 
+pub use self::headers::EntryHeader;
 use self::segment::{Piece, ReadOptions, Segment};
 pub use self::shared::SharedHistory;
 use crate::causality::{WriterIndices, reduce_heads};
-use crate::entry::split_bodies;
 use crate::store::{StoreError, StoreReader};
 use crate::types::board_set::BoardFilter;
-use crate::types::prefetch::{PREFETCH_COUNT, prefetch_bytes};
-use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
+use crate::{BoardId, Dot, DotSet, Stamp};
+
+/// A segment that one response reads for itself keeps up to this many bytes of bodies.
+const MAX_PRIVATE_BODY_BYTES: usize = 32 << 20;
 
 /// The entries that one response is planned from.
 #[derive(Debug, Default)]
@@ -39,7 +42,8 @@ impl History {
         dots: &DotSet,
         filter: &BoardFilter,
     ) -> Result<Self, StoreError> {
-        let (indices, options) = (Arc::default(), ReadOptions { scope: Some(filter), ..Default::default() });
+        let indices = Arc::default();
+        let options = ReadOptions { scope: Some(filter), max_body_bytes: MAX_PRIVATE_BODY_BYTES };
         let segment = Segment::read(store, dots, &indices, options, |_, board| filter.contains(board))?;
         Ok(Self { dots: dots.clone(), segments: vec![segment], indices })
     }
@@ -53,48 +57,11 @@ impl History {
     ) -> Result<(), StoreError> {
         let missing = dots.difference(&self.dots);
         if !missing.is_empty() {
-            self.segments.push(Segment::read(store, &missing, &self.indices, Default::default(), is_kept)?);
+            let options = ReadOptions { scope: None, max_body_bytes: MAX_PRIVATE_BODY_BYTES };
+            self.segments.push(Segment::read(store, &missing, &self.indices, options, is_kept)?);
             self.dots.insert_all(&missing);
         }
         Ok(())
-    }
-
-    /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, in stamp order.
-    /// They share one buffer in the same order. `store` supplies the bodies that did not fit in memory.
-    pub fn select_entries(
-        &self,
-        store: &dyn StoreReader,
-        dots: &DotSet,
-        filter: &BoardFilter,
-    ) -> Result<Vec<Entry>, StoreError> {
-        let (ranges, mut selected, mut unread) = (dots.list_ranges(), Vec::new(), Vec::new());
-        for segment in &self.segments {
-            segment.select_entries(&ranges, filter, |dot, stamp_bits, body| match body {
-                Some(body) => selected.push((stamp_bits, dot, body)),
-                None => unread.push(dot),
-            });
-        }
-        let (mut read_headers, mut read_bodies) = (Vec::new(), Vec::new());
-        store.scan_dots(&unread.into_iter().collect(), &mut |entry| {
-            let start = read_bodies.len();
-            entry.append_trimmed(&mut read_bodies, |board| filter.contains(board));
-            read_headers.push((entry.stamp.to_bits(), entry.dot, start..read_bodies.len()));
-        })?;
-        selected.extend(read_headers.into_iter().map(|(bits, dot, range)| (bits, dot, &read_bodies[range])));
-        selected.sort_unstable_by_key(|&(stamp_bits, dot, _)| (stamp_bits, dot));
-
-        let mut headers = Vec::with_capacity(selected.len());
-        let mut bodies = Vec::with_capacity(selected.iter().map(|(.., body)| body.len()).sum());
-        for batch in selected.chunks(PREFETCH_COUNT) {
-            prefetch_bytes(batch.iter().map(|(.., body)| *body));
-            for &(stamp_bits, dot, body) in batch {
-                let (start, stamp) = (bodies.len(), Stamp::from_bits(stamp_bits));
-                EntryRef { dot, stamp, body }.append_trimmed(&mut bodies, |board| filter.contains(board));
-                headers.push((dot, stamp, bodies.len() - start));
-            }
-        }
-        bodies.shrink_to_fit();
-        Ok(split_bodies(headers, bodies.into()))
     }
 
     /// Adds to `boards` those outside `filter` that entries of `dots` touch, until it has more than `max_count`.

@@ -1,7 +1,7 @@
 //! The immutable unit of a history: some entries as rows in dot order, with an index of the rows by board.
 
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use foldhash::HashMap;
 
@@ -15,6 +15,9 @@ use crate::{BoardId, Dot, DotRange, DotSet, EntryRef, Stamp};
 /// A binary search among the boards of a segment costs about as much as testing this many of them.
 const BOARD_SEARCH_COST: usize = 64;
 
+/// About the bytes of a slice's board and length in a body.
+const SLICE_HEADER_LENGTH: usize = 10;
+
 /// Clones share all parts.
 #[derive(Clone, Debug)]
 pub struct Segment {
@@ -22,6 +25,8 @@ pub struct Segment {
     index: Arc<Index>,
     /// `None` if they did not fit in memory.
     bodies: Option<Arc<Bodies>>,
+    /// After [`Segment::shrink_to_stamps`], the bodies for as long as the shared history keeps them.
+    shared_bodies: Weak<Bodies>,
 }
 
 #[derive(Debug, Default)]
@@ -46,26 +51,33 @@ struct Index {
     edges: Vec<Edge>,
     /// Ascending.
     boards: Vec<BoardId>,
-    /// For each of `boards`, its start in `board_rows`, and then the end of the last.
+    /// For each of `boards`, its start in `slices`, and then the end of the last.
     board_starts: Vec<u32>,
-    board_rows: Vec<u32>,
+    slices: Vec<IndexedSlice>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct IndexedSlice {
+    row: u32,
+    /// The result of [`measure_slice`].
+    length: u32,
 }
 
 /// The trimmed body of each row, or nothing for a row without a kept slice.
 #[derive(Debug)]
-struct Bodies {
+pub struct Bodies {
     /// For each row, its start in `bytes`, and then the end of the last.
-    starts: Vec<usize>,
+    starts: Vec<u32>,
     bytes: Vec<u8>,
 }
 
 /// What [`Segment::read`] leaves out.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct ReadOptions<'a> {
     /// An entry without a slice on these boards gets no row.
     pub scope: Option<&'a BoardFilter>,
     /// If the bodies have more bytes, none is kept.
-    pub max_body_bytes: Option<usize>,
+    pub max_body_bytes: usize,
 }
 
 /// The entries of one run that are in a requested range.
@@ -96,16 +108,18 @@ impl Segment {
             let (row, first_edge, first_slice) = (to_u32(rows.stamps.len()), edges.len(), slices.len());
             push_edges(&mut edges, entry, &mut own_indices);
             rows.push(entry, to_u32(first_edge)..to_u32(edges.len()), &mut own_indices);
-            let boards = entry.slices().map(|(board, _)| board);
-            slices.extend(boards.filter(|board| is_kept(entry.dot, *board)).map(|board| (board, row)));
+            let kept = entry.slices().filter(|(board, _)| is_kept(entry.dot, *board));
+            slices.extend(
+                kept.map(|(board, slice)| (board, IndexedSlice { row, length: measure_slice(slice) })),
+            );
             if let Some(Bodies { starts, bytes }) = &mut bodies {
                 let mut kept = slices[first_slice..].iter().peekable();
                 if kept.peek().is_some() {
                     entry.append_trimmed(bytes, |board| kept.next_if(|(kept, _)| *kept == board).is_some());
                 }
-                starts.push(bytes.len());
+                starts.push(to_u32(bytes.len()));
             }
-            bodies.take_if(|bodies| max_body_bytes.is_some_and(|max_bytes| bodies.bytes.len() > max_bytes));
+            bodies.take_if(|bodies| bodies.bytes.len() > max_body_bytes);
         })?;
         // Other threads read their segments at the same time, so `indices` is locked only here.
         let shared_indices = lock(indices).assign_indices(&own_indices);
@@ -118,28 +132,36 @@ impl Segment {
             starts.shrink_to_fit();
             bytes.shrink_to_fit();
         }
-        Ok(Self { rows: rows.into(), index: Index::new(edges, &slices).into(), bodies: bodies.map(Arc::new) })
+        Ok(Self {
+            rows: rows.into(),
+            index: Index::new(edges, &slices).into(),
+            bodies: bodies.map(Arc::new),
+            shared_bodies: Weak::new(),
+        })
     }
 
-    /// Calls `visit` with the dot, the bits of the stamp and the body of each entry in `ranges` that has a slice on a board
-    /// of `filter`.
-    pub fn select_entries<'a>(
-        &'a self,
+    /// Calls `visit` with the dot, the bits of the stamp and the row of each entry in `ranges` that has slices on the boards
+    /// of `filter`, and with the sum of [`measure_slice`] over those.
+    pub fn visit_entries(
+        &self,
         ranges: &[DotRange],
         filter: &BoardFilter,
-        mut visit: impl FnMut(Dot, u64, Option<&'a [u8]>),
+        mut visit: impl FnMut(Dot, u64, u32, u32),
     ) {
         let mut on_scope = None;
         for piece in self.list_pieces(ranges) {
-            let on_scope = on_scope.get_or_insert_with(|| self.collect_rows_on(filter));
+            let (on_scope, lengths) = on_scope.get_or_insert_with(|| self.collect_rows_on(filter));
             let rows = piece.get_rows();
             on_scope.visit_rows(rows.clone(), |row| {
                 let dot = Dot::new(piece.range.writer, piece.range.first + (row - rows.start) as u32);
-                let get_body =
-                    |bodies: &'a Arc<Bodies>| &bodies.bytes[bodies.starts[row]..bodies.starts[row + 1]];
-                visit(dot, self.rows.stamps[row], self.bodies.as_ref().map(get_body));
+                visit(dot, self.rows.stamps[row], row as u32, lengths[row]);
             });
         }
+    }
+
+    /// `None` if they are not in memory.
+    pub fn get_bodies(&self) -> Option<Arc<Bodies>> {
+        self.bodies.clone().or_else(|| self.shared_bodies.upgrade())
     }
 
     /// The boards on which the entries in `ranges` have kept slices.
@@ -147,7 +169,7 @@ impl Segment {
         let mut rows = RowSet::new(self.rows.stamps.len());
         self.list_pieces(ranges).flat_map(|piece| piece.get_rows()).for_each(|row| rows.insert(row));
         let is_touched =
-            move |index| self.index.get_rows(index).iter().any(|&row| rows.contains(row as usize));
+            move |index| self.index.get_slices(index).iter().any(|slice| rows.contains(slice.row as usize));
         let boards = self.index.boards.iter().enumerate();
         boards.filter(move |(index, _)| is_touched(*index)).map(|(_, board)| *board)
     }
@@ -166,33 +188,48 @@ impl Segment {
         self.bodies.take().is_some()
     }
 
-    /// Afterwards only [`Piece::list_keys`] may be used.
+    /// Afterwards only [`Piece::list_keys`] and [`Segment::get_bodies`] may be used.
     pub fn shrink_to_stamps(&mut self) {
+        self.shared_bodies = self.get_bodies().as_ref().map_or_else(Weak::new, Arc::downgrade);
         (self.index, self.bodies) = Default::default();
     }
 
     /// The bytes allocated.
     pub fn count_bytes(&self) -> usize {
-        let Index { edges, boards, board_starts, board_rows } = &*self.index;
+        let Index { edges, boards, board_starts, slices } = &*self.index;
         size_of_val(&self.rows.runs[..])
             + size_of_val(&self.rows.stamps[..])
             + size_of_val(&edges[..])
             + size_of_val(&boards[..])
             + size_of_val(&board_starts[..])
-            + size_of_val(&board_rows[..])
+            + size_of_val(&slices[..])
             + self.bodies.as_ref().map_or(0, |bodies| size_of_val(&bodies.starts[..]) + bodies.bytes.len())
     }
 
-    fn collect_rows_on(&self, filter: &BoardFilter) -> RowSet {
-        let (mut rows, boards) = (RowSet::new(self.rows.stamps.len()), &self.index.boards);
-        let add_board = |index| self.index.get_rows(index).iter().for_each(|&row| rows.insert(row as usize));
+    /// The rows with slices on the boards of `filter`, and for each row the length of those.
+    fn collect_rows_on(&self, filter: &BoardFilter) -> (RowSet, Vec<u32>) {
+        let (row_count, boards) = (self.rows.stamps.len(), &self.index.boards);
+        let (mut rows, mut lengths) = (RowSet::new(row_count), vec![0; row_count]);
+        let add_board = |index| {
+            for &IndexedSlice { row, length } in self.index.get_slices(index) {
+                rows.insert(row as usize);
+                lengths[row as usize] += length;
+            }
+        };
         match filter {
             BoardFilter::Only(scope, _) if scope.len() < boards.len() / BOARD_SEARCH_COST => {
                 scope.iter().filter_map(|board| boards.binary_search(&board).ok()).for_each(add_board);
             }
             _ => (0..boards.len()).filter(|&index| filter.contains(boards[index])).for_each(add_board),
         }
-        rows
+        (rows, lengths)
+    }
+}
+
+impl Bodies {
+    #[inline]
+    pub fn get_body(&self, row: usize) -> &[u8] {
+        &self.bytes[self.starts[row] as usize..self.starts[row + 1] as usize]
     }
 }
 
@@ -216,8 +253,7 @@ impl Rows {
 }
 
 impl Index {
-    /// `slices` has the board and the row of each slice.
-    fn new(edges: Vec<Edge>, slices: &[(BoardId, u32)]) -> Self {
+    fn new(edges: Vec<Edge>, slices: &[(BoardId, IndexedSlice)]) -> Self {
         // By board: the number of its slices, and then the position of its next one.
         let mut positions = HashMap::<BoardId, u32>::default();
         slices.iter().for_each(|(board, _)| *positions.entry(*board).or_default() += 1);
@@ -229,19 +265,19 @@ impl Index {
             end += std::mem::replace(positions.entry(*board).or_default(), end);
         }
         board_starts.push(to_u32(slices.len()));
-        let mut board_rows = vec![0; slices.len()];
-        for &(board, row) in slices {
+        let mut grouped = vec![IndexedSlice::default(); slices.len()];
+        for &(board, slice) in slices {
             let position = positions.entry(board).or_default();
-            board_rows[*position as usize] = row;
+            grouped[*position as usize] = slice;
             *position += 1;
         }
-        Self { edges, boards, board_starts, board_rows }
+        Self { edges, boards, board_starts, slices: grouped }
     }
 
-    /// The rows with a slice on the board at `index`.
+    /// The slices on the board at `index`.
     #[inline]
-    fn get_rows(&self, index: usize) -> &[u32] {
-        &self.board_rows[self.board_starts[index] as usize..self.board_starts[index + 1] as usize]
+    fn get_slices(&self, index: usize) -> &[IndexedSlice] {
+        &self.slices[self.board_starts[index] as usize..self.board_starts[index + 1] as usize]
     }
 }
 
@@ -324,7 +360,14 @@ pub fn list_overlaps<'a, T>(
     })
 }
 
+/// About the bytes that `slice` takes in a body.
+#[inline]
+pub fn measure_slice(slice: &[u8]) -> u32 {
+    to_u32(SLICE_HEADER_LENGTH + slice.len())
+}
+
 #[inline]
 fn to_u32(count: usize) -> u32 {
-    u32::try_from(count).expect("a segment in memory has fewer than 2^32 rows, slices and dependencies")
+    u32::try_from(count)
+        .expect("a segment in memory has fewer than 2^32 rows, slices, dependencies and bytes")
 }

@@ -110,7 +110,7 @@ impl SharedHistory {
         if segment.is_some() {
             return Ok(());
         }
-        let options = ReadOptions { scope: None, max_body_bytes: Some(self.limits.max_bytes / BODY_DIVISOR) };
+        let options = ReadOptions { scope: None, max_body_bytes: self.limits.max_bytes / BODY_DIVISOR };
         let result = Segment::read(store, &cell.collect_dots(), indices, options, |_, _| true);
         let result = result.map(|read| segment.insert(read).count_bytes());
         drop(segment);

@@ -8,7 +8,7 @@ use crate::causality::DependencyGraph;
 use crate::entry::RequestHash;
 use crate::state::{State, StateImage};
 use crate::store::{Store, Table};
-use crate::{DotRange, MemoryStore, WriterId};
+use crate::{DotRange, Entry, EntryRef, MemoryStore, WriterId};
 
 /// Each row is an author, the distance to the entry that it depends on, and a mask of boards.
 fn create_entries(rows: &[(u64, usize, u8)]) -> Vec<Entry> {
@@ -41,6 +41,17 @@ fn create_log(entries: &[Entry]) -> (State, MemoryStore) {
 
 fn create_filter() -> BoardFilter {
     BoardFilter::new(&[BoardId(1), BoardId(2)].into_iter().collect())
+}
+
+impl History {
+    fn select_entries(
+        &self,
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        filter: &BoardFilter,
+    ) -> Result<Vec<Entry>, StoreError> {
+        Ok(self.read_entries(store, &self.list_headers(dots, filter), filter)?.expect("the log is unchanged"))
+    }
 }
 
 /// Five writers in turn, each on the boards 0 and 1.
@@ -158,6 +169,46 @@ fn without_room_for_bodies_a_request_reads_only_the_entries_on_its_boards() {
     let selected =
         shared.load(&state, &store, &dots).unwrap().select_entries(&store, &dots, &create_filter());
     assert_eq!((selected.unwrap().len(), store.read_count.get()), (20, 20));
+}
+
+#[test]
+fn entries_that_were_removed_or_trimmed_after_their_listing_are_not_read() {
+    let entries = create_entries(&[(0, 1, 6); 3]);
+    let ((state, store), dots, filter) = (create_log(&entries), collect_dots(&entries), create_filter());
+    let mut history = SharedHistory::default().load(&state, &store, &dots).unwrap();
+    let whole_headers =
+        Vec::from_iter(entries.iter().map(|entry| EntryHeader::for_whole_entry(entry.as_ref())));
+    let trimmed_headers = history.list_headers(&dots, &filter);
+    history.shrink_to_stamps();
+    assert_eq!(history.read_entries(&store, &whole_headers, &filter), Ok(Some(entries.clone())));
+    for entry in &entries {
+        let (mut removed, mut trimmed) = (store.clone(), store.clone());
+        removed.remove_entries(&[entry.dot.into()]).unwrap();
+        trimmed.put_entries(&[entry.as_ref().trim(|board| board == BoardId(1))]).unwrap();
+        for (store, headers) in [&removed, &trimmed]
+            .into_iter()
+            .flat_map(|store| [(store, &whole_headers), (store, &trimmed_headers)])
+        {
+            assert_eq!(history.read_entries(store, headers, &filter), Ok(None));
+        }
+    }
+}
+
+#[test]
+fn a_history_of_stamps_uses_the_shared_bodies_and_does_not_keep_them() {
+    let entries = create_regular_entries(20);
+    let ((state, store), dots, filter) = (create_log(&entries), collect_dots(&entries), create_filter());
+    let store = ObservedStore { store: &store, read_count: Cell::new(0), damaged_dot: None };
+    let shared = SharedHistory::default();
+    let mut history = shared.load(&state, &store, &dots).unwrap();
+    let headers = history.list_headers(&dots, &filter);
+    history.shrink_to_stamps();
+    store.read_count.set(0);
+    let expected = history.read_entries(&store, &headers, &filter);
+    assert_eq!(store.read_count.get(), 0);
+    drop(shared);
+    assert_eq!(history.read_entries(&store, &headers, &filter), expected);
+    assert_eq!(store.read_count.get(), entries.len());
 }
 
 #[test]

@@ -26,6 +26,8 @@ macro_rules! define_paths {
 define_paths! {
     /// A response on a peer's active boards spanned many archived entries.
     LongCatchUp = "long_catch_up",
+    /// The entries of a response did not fit in memory, so its steps read them in batches.
+    StepsInBatches = "steps_in_batches",
     /// A state transfer was sent from its start.
     TransferStarted = "transfer_started",
     /// An interrupted state transfer was continued.

@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use super::memory::{CountedSource, limit_target, reserve_selection};
+use super::memory::SelectionMemory;
 use super::plan::Plan;
 use super::repair_wait::CutLimit;
-use super::shared_transfer::{awaits_uploads, encode_transfer, is_sharing_due, send_transfer};
+use super::shared_transfer::{Membership, encode_transfer, send_transfer};
 use super::source::Source;
 use super::steps::StepSource;
 use super::transfer::{Receivers, TransferSource};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
-use crate::session::hub::TransferGroup;
 use crate::session::wire::{CatchUp, Response, Transfer};
 use crate::{DotSet, ProtocolPath};
 
@@ -26,34 +25,39 @@ pub struct CatchUpReply {
     pub cut: DotSet,
 }
 
-/// `None` while the transfer of `group` waits for uploads, or another session plans it.
+/// `None` while another session plans the transfer for the group of `member`, or `memory` postpones the plan.
 pub fn plan_catch_up(
     inputs: Inputs<'_>,
-    (request, limit, group): (&CatchUp, &CutLimit, Option<&Arc<TransferGroup>>),
+    (request, limit, member): (&CatchUp, &CutLimit, Option<&Membership>),
+    memory: &mut SelectionMemory,
     peer: &Peer,
     channel: &Channel,
 ) -> Result<Option<CatchUpReply>, SessionError> {
-    let shared = match group.map(|group| (group, group.try_lock_result())) {
+    let shared = match member.map(|member| (member, member.group.try_lock_result())) {
         Some((_, None)) => return Ok(None),
-        Some((group, Some(result))) => Some((group, result)),
+        Some((member, Some(result))) => Some((member, result)),
         None => None,
     };
     // Only a member that encodes the group's transfer keeps the lock.
     let encoded = shared.as_ref().and_then(|(_, result)| (**result).clone().flatten());
-    let shared = shared.filter(|(group, result)| result.is_none() && is_sharing_due(&inputs, group));
-    if shared.as_ref().is_some_and(|(group, _)| awaits_uploads(&inputs, group)) {
-        return Ok(None);
-    }
+    let shared = shared.filter(|(member, result)| result.is_none() && member.is_sharing_due(&inputs));
     let mut plan = Plan::new(inputs, (request, limit), peer)?;
     if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
         return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
-    } else if let Some(started) = TransferSource::resume(&plan, channel)? {
+    } else if let Some(started) = TransferSource::resume(&plan, memory, channel)? {
         return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferResumed, &inputs)));
+    } else if memory.is_postponed() {
+        return Ok(None);
     } else if let Some(started) = TransferSource::forward(&plan, channel)? {
         return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferForwarded, &inputs)));
     }
-    if let Some((group, mut result)) = shared {
-        let encoded = result.insert(encode_transfer(&mut plan, group, channel)?.map(Arc::new));
+    if let Some((member, mut result)) = shared {
+        let encoded = encode_transfer(&mut plan, &member.group, memory, channel)?;
+        if memory.is_postponed() {
+            return Ok(None);
+        }
+        memory.release_reservation();
+        let encoded = result.insert(encoded.map(Arc::new));
         if let Some(started) =
             encoded.as_ref().map(|transfer| send_transfer(&plan, transfer)).transpose()?.flatten()
         {
@@ -61,7 +65,7 @@ pub fn plan_catch_up(
         }
         plan.leading_repairs = DotSet::new();
     }
-    plan_own_reply(plan, peer, channel).map(Some)
+    plan_own_reply(plan, memory, peer, channel)
 }
 
 fn create_reply(
@@ -76,12 +80,13 @@ fn create_reply(
     CatchUpReply { opening, source: Box::new(source), cut }
 }
 
-/// A response that is read from the log for this requester alone.
+/// A response that is read from the log for this requester alone, unless `memory` postpones it.
 fn plan_own_reply<'a>(
     mut plan: Plan<'a>,
+    memory: &mut SelectionMemory,
     peer: &'a Peer,
     channel: &Channel,
-) -> Result<CatchUpReply, SessionError> {
+) -> Result<Option<CatchUpReply>, SessionError> {
     let inputs = plan.inputs;
     plan.choose_target(channel.link.is_uplink())?;
     let mut opening = Vec::from_iter(plan.lost_cut.take().map(|cut| Response::Stale(cut.into())));
@@ -98,28 +103,24 @@ fn plan_own_reply<'a>(
     if plan.are_snapshots_shorter(&selection, min_count.is_some()) {
         let mut plan = Plan::new(inputs, (plan.request, plan.limit), peer)?;
         plan.omit_aged_history();
-        return plan_own_reply(plan, peer, channel);
+        return plan_own_reply(plan, memory, peer, channel);
     }
-    let is_limited = limit_target(&mut plan, &selection);
-    // A dictionary would need the entries above a limited target too.
-    let uses_boards = !is_limited && plan.has_applied_unchanged(&selection);
-    if !uses_boards {
-        drop(selection);
-        selection = plan.select_entries(archived, &plan.collect_known(), false)?;
-    }
-    let reservation = reserve_selection(&plan, &selection);
-    let mut reply = if uses_boards
-        && min_count.is_some_and(|count| selection.entries.len() >= count as usize)
+    let may_transfer = min_count.is_some_and(|count| selection.headers.len() >= count as usize);
+    let uses_boards =
+        memory.load_selection(&plan, &mut selection, may_transfer)? && plan.has_applied_unchanged(&selection);
+    if memory.is_postponed() {
+        return Ok(None);
+    } else if !uses_boards {
+        selection.restrict_to_steps(&plan.collect_known());
+        memory.load_selection(&plan, &mut selection, false)?;
+    } else if may_transfer
         && let Some(started) = TransferSource::start(&plan, &mut selection, Receivers::Requester, channel)?
     {
-        create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)
-    } else {
-        let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, channel)?;
-        opening.push(Response::Steps(header));
-        CatchUpReply { opening, source: Box::new(source), cut: plan.target }
-    };
-    reply.source = Box::new(CountedSource::new(reply.source, reservation, is_limited));
-    Ok(reply)
+        return Ok(Some(create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)));
+    }
+    let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, channel)?;
+    opening.push(Response::Steps(header));
+    Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
 }
 
 /// The least number of entries for a state transfer, if the request and the link allow one. It saves bytes, and costs

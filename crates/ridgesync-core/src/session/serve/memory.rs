@@ -1,83 +1,110 @@
-//! Bounds the memory of the catch-ups that wait for slow links.
+//! Bounds the memory of the entries that catch-ups hold (journal/decisions/catch-up-memory.md).
+//!
+//! A plan reserves the length of its entries before it reads their bodies. A response without a reservation is steps that
+//! read the log as the link takes them.
 
 use super::plan::{Plan, Selection};
-use super::source::Source;
-use super::transfer::limit_cut;
-use crate::DotSet;
-use crate::session::channel::Channel;
+use crate::session::channel::Inputs;
 use crate::session::hub::Reservation;
-use crate::session::wire::Response;
-use crate::store::{StoreError, StoreReader};
+use crate::session::wire::Purpose;
+use crate::store::StoreError;
 
-/// A response may always have this many bytes of entries, so that stalled peers block no other.
-const MIN_RESPONSE_LENGTH: usize = 512 << 10;
+/// A response may always hold this many bytes of entries, so that stalled peers block no other.
+const MIN_ALLOWED_LENGTH: usize = 512 << 10;
 
-/// Lowers the target of a response on the active boards if `selection` exceeds half of the memory that the other
-/// responses leave. Returns whether it has done so. The requester then asks for the rest.
-pub fn limit_target(plan: &mut Plan<'_>, selection: &Selection) -> bool {
-    if plan.active.is_none() || plan.scope.is_empty() {
-        return false;
-    }
-    let reserved_bytes = plan.inputs.hub.get_catch_up_bytes().get_total();
-    let free_bytes = plan.inputs.get_tuning().max_planned_bytes.saturating_sub(reserved_bytes);
-    let max_length = MIN_RESPONSE_LENGTH.max(free_bytes / 2);
-    let cut = if plan.target.difference(&plan.base).is_subset(plan.inputs.state.whole()) {
-        limit_cut(plan, selection, max_length)
-    } else {
-        limit_to_known_cut(plan, selection, max_length)
-    };
-    std::mem::replace(&mut plan.target, cut) != plan.target
+/// Relay data is counted only once it is planned, so one response holds at most one part in this many of the limit. An
+/// archive's holds only `MIN_ALLOWED_LENGTH`, since its batches come from the shared history.
+const RELAY_DIVISOR: usize = 16;
+
+/// The memory of one response.
+#[derive(Default)]
+pub struct SelectionMemory {
+    reservation: Option<Reservation>,
+    /// The length for which the last plan was postponed.
+    awaited_length: Option<usize>,
 }
 
-/// Like [`limit_cut`] for trimmed history, which ends only at known cuts. The first of those with an entry of `selection` can
-/// exceed `max_length`.
-fn limit_to_known_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSet {
-    let count_bytes = |cut: &DotSet| -> usize {
-        selection.entries.iter().filter(|entry| cut.contains(entry.dot)).map(|entry| entry.body.len()).sum()
-    };
-    if count_bytes(&plan.target) <= max_length {
-        return plan.target.clone();
-    }
-    let cuts = plan.inputs.state.list_cuts().filter(|cut| cut.is_subset(&plan.target));
-    let candidates = cuts.map(|cut| (count_bytes(cut), cut)).filter(|(length, _)| *length > 0);
-    let best = candidates.min_by_key(|(length, _)| (*length > max_length, length.abs_diff(max_length)));
-    best.map_or(plan.target.clone(), |(_, cut)| plan.base.union(cut))
+/// Why a response cannot hold its entries.
+#[derive(PartialEq)]
+enum Shortage {
+    /// It can once the recent responses are encoded.
+    Temporary,
+    Lasting,
 }
 
-/// A source whose entries count against that memory until it has encoded them.
-pub struct CountedSource {
-    source: Box<dyn Source>,
-    _reservation: Reservation,
-    /// The result of [`limit_target`].
-    is_limited: bool,
-}
-
-impl CountedSource {
-    pub fn new(source: Box<dyn Source>, reservation: Reservation, is_limited: bool) -> Self {
-        Self { source, _reservation: reservation, is_limited }
-    }
-}
-
-/// Reserves the bytes of `selection`, if it is for the requester's active boards.
-pub fn reserve_selection(plan: &Plan<'_>, selection: &Selection) -> Reservation {
-    let entries = selection.entries.iter().filter(|_| plan.active.is_some());
-    plan.inputs.hub.get_catch_up_bytes().reserve_bytes(entries.map(|entry| entry.body.len()).sum())
-}
-
-impl Source for CountedSource {
-    fn produce_responses(
+impl SelectionMemory {
+    /// Reads the bodies of `selection` if they fit, and returns whether it has done so. Otherwise the plan is postponed
+    /// if it `may_wait` and they will fit soon.
+    pub fn load_selection(
         &mut self,
-        store: &dyn StoreReader,
-        channel: &mut Channel,
-    ) -> Result<Vec<Response>, StoreError> {
-        let mut responses = self.source.produce_responses(store, channel)?;
-        if let Some(Response::End { has_more }) = responses.last_mut() {
-            *has_more |= self.is_limited;
+        plan: &Plan<'_>,
+        selection: &mut Selection,
+        may_wait: bool,
+    ) -> Result<bool, StoreError> {
+        let (inputs, length) = (&plan.inputs, selection.count_bytes());
+        *self = Self::default();
+        if length > inputs.get_tuning().max_loaded_length {
+            return Ok(false);
+        } else if matches!(plan.request.purpose, Purpose::Neighborhood { .. }) {
+            let max_length = if inputs.state.role().is_archive() { 0 } else { get_max_relay_length(inputs) };
+            return Ok(length <= max_length.max(MIN_ALLOWED_LENGTH) && selection.read_bodies(plan)?);
         }
-        Ok(responses)
+        let check = |byte_counts| check_length(length, byte_counts, inputs);
+        let times_ms = (get_recent_start_ms(inputs), inputs.now.monotonic_ms);
+        match inputs.hub.get_catch_up_bytes().try_reserve_bytes(length, times_ms, check) {
+            Ok(reservation) => self.reservation = selection.read_bodies(plan)?.then_some(reservation),
+            Err(shortage) => {
+                self.awaited_length = (may_wait && shortage == Shortage::Temporary).then_some(length)
+            }
+        }
+        Ok(self.is_reserved())
     }
 
-    fn count_bytes(&self) -> usize {
-        self.source.count_bytes()
+    pub fn is_reserved(&self) -> bool {
+        self.reservation.is_some()
+    }
+
+    pub fn is_postponed(&self) -> bool {
+        self.awaited_length.is_some()
+    }
+
+    /// Whether another plan would be postponed too.
+    pub fn poll_wait(&mut self, inputs: &Inputs<'_>) -> bool {
+        self.awaited_length = self.awaited_length.filter(|&length| {
+            let byte_counts = inputs.hub.get_catch_up_bytes().count_bytes(get_recent_start_ms(inputs));
+            check_length(length, byte_counts, inputs) == Err(Shortage::Temporary)
+        });
+        self.is_postponed()
+    }
+
+    pub fn release_reservation(&mut self) {
+        self.reservation = None;
+    }
+}
+
+/// The most bytes of entries that a response of relay data holds, or counts for.
+pub fn get_max_relay_length(inputs: &Inputs<'_>) -> usize {
+    inputs.get_tuning().max_planned_bytes / RELAY_DIVISOR
+}
+
+/// The responses that have reserved memory since this time may still be encoding.
+fn get_recent_start_ms(inputs: &Inputs<'_>) -> u64 {
+    (inputs.now.monotonic_ms + 1).saturating_sub(inputs.get_tuning().serve.max_encoding_ms)
+}
+
+/// A response may hold half of what the others leave of `Tuning::max_planned_bytes`. They have reserved `total_bytes`, and
+/// `lasting_bytes` without the recent ones.
+fn check_length(
+    length: usize,
+    [total_bytes, lasting_bytes]: [usize; 2],
+    inputs: &Inputs<'_>,
+) -> Result<(), Shortage> {
+    let max_bytes = inputs.get_tuning().max_planned_bytes;
+    let has_room =
+        |reserved_bytes| length <= MIN_ALLOWED_LENGTH.max(max_bytes.saturating_sub(reserved_bytes) / 2);
+    match has_room(total_bytes) {
+        true => Ok(()),
+        false if has_room(lasting_bytes) => Err(Shortage::Temporary),
+        false => Err(Shortage::Lasting),
     }
 }

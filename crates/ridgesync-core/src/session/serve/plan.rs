@@ -6,10 +6,11 @@ use super::backlog::Backlog;
 use super::repair_wait::{CutLimit, collect_unarchived_dots};
 use super::repairs::claim_leading_repairs;
 use crate::causality::Walker;
+use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::has_untranslated_operation;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::config::SessionError;
-use crate::session::history::History;
+use crate::session::history::{EntryHeader, History};
 use crate::session::sets::decode_heads;
 use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
 use crate::state::{ArchiveTime, State};
@@ -52,12 +53,38 @@ pub struct Plan<'a> {
 #[derive(Default)]
 pub struct Selection {
     /// Whole if they are not archived, and otherwise trimmed to the scope. They are in stamp order.
-    pub entries: Vec<Entry>,
+    pub headers: Vec<EntryHeader>,
     /// If the sender's boards are used, the other entries on the scope that they show above the base.
+    unsent_headers: Vec<EntryHeader>,
+    /// The entries of both lists. They are empty until [`Selection::read_bodies`] has succeeded.
+    pub entries: Vec<Entry>,
     pub unsent: Vec<Entry>,
+    /// The whole entries without a slice on this device's active boards.
+    relayed_dots: Vec<Dot>,
     pub history: History,
     /// The dots of which `history` has every stored entry, on the scope or not.
     pub complete_dots: DotSet,
+}
+
+impl Selection {
+    /// About the bytes that [`Selection::read_bodies`] reads.
+    pub fn count_bytes(&self) -> usize {
+        self.headers.iter().chain(&self.unsent_headers).map(EntryHeader::get_length).sum()
+    }
+
+    /// Returns false if the log no longer has all entries.
+    pub fn read_bodies(&mut self, plan: &Plan<'_>) -> Result<bool, StoreError> {
+        let filter = BoardFilter::new(&plan.scope);
+        let read_entries = |headers| self.history.read_entries(plan.inputs.store, headers, &filter);
+        let lists = read_entries(&self.headers)?.zip(read_entries(&self.unsent_headers)?);
+        Ok(lists.map(|lists| (self.entries, self.unsent) = lists).is_some())
+    }
+
+    /// Keeps only the headers that steps without a dictionary need, if the requester has the slices of `known`.
+    pub fn restrict_to_steps(&mut self, known: &DotSet) {
+        self.headers.retain(|header| header.is_whole() || !known.contains(header.dot));
+        (self.unsent_headers, self.entries, self.unsent) = Default::default();
+    }
 }
 
 impl<'a> Plan<'a> {
@@ -162,7 +189,7 @@ impl<'a> Plan<'a> {
             return false;
         }
         let entry_bytes: u64 =
-            selection.entries.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum();
+            selection.headers.iter().map(|header| header.get_length() as u64 + ENTRY_OVERHEAD_BYTES).sum();
         let boards = self.scope.iter().filter_map(|board| state.boards().get(&board));
         let is_one_transfer =
             may_transfer && entry_bytes <= self.inputs.get_tuning().max_transfer_length as u64;
@@ -233,7 +260,7 @@ impl<'a> Plan<'a> {
         })
     }
 
-    /// Reads the entries up to `target`, without those of `skipped`. The ones outside `archived` are whole.
+    /// Lists the entries up to `target`, without those of `skipped`. The ones outside `archived` are whole.
     pub fn select_entries(
         &self,
         archived: &DotSet,
@@ -243,7 +270,11 @@ impl<'a> Plan<'a> {
         let Inputs { state, store, .. } = self.inputs;
         let (added, mut selection) = (self.target.difference(&self.base), Selection::default());
         let whole = added.difference(archived).difference(&self.peer_whole);
-        store.scan_dots(&whole, &mut |entry| selection.entries.push(entry.to_entry()))?;
+        store.scan_dots(&whole, &mut |entry| {
+            selection.headers.push(EntryHeader::for_whole_entry(entry));
+            let is_relayed = !state.replica_set().active_filter().is_touched_by(entry);
+            selection.relayed_dots.extend(is_relayed.then_some(entry.dot));
+        })?;
         let trimmed = added.intersection(archived).difference(skipped);
         let is_needed = !added.is_empty() && (self.active.is_some() || !trimmed.is_empty());
         if is_needed && !self.scope.is_empty() {
@@ -259,18 +290,16 @@ impl<'a> Plan<'a> {
             } else {
                 selection.history = History::read_scope(store, &trimmed, &filter)?;
             }
-            let whole_entries = std::mem::replace(
-                &mut selection.entries,
-                selection.history.select_entries(store, &trimmed, &filter)?,
-            );
-            selection.entries.extend(whole_entries);
+            let trimmed_headers = selection.history.list_headers(&trimmed, &filter);
+            let whole_headers = std::mem::replace(&mut selection.headers, trimmed_headers);
+            selection.headers.extend(whole_headers);
             if has_boards {
                 let unsent = later.difference(&trimmed).difference(&whole);
-                selection.unsent = selection.history.select_entries(store, &unsent, &filter)?;
+                selection.unsent_headers = selection.history.list_headers(&unsent, &filter);
             }
         }
         // The trimmed entries are sorted already, which a stable sort detects.
-        selection.entries.sort_by_key(|entry| (entry.stamp, entry.dot));
+        selection.headers.sort_by_key(EntryHeader::get_sort_key);
         Ok(selection)
     }
 
@@ -304,12 +333,12 @@ impl<'a> Plan<'a> {
         let state = self.inputs.state;
         // This set is mostly empty, so a search in it is faster than one in `cut`.
         let excluded = self.target.difference(cut);
-        let entries = || selection.entries.iter().filter(|entry| !excluded.contains(entry.dot));
-        let delivered = collect_prefixes(entries());
+        let headers = || selection.headers.iter().filter(|header| !excluded.contains(header.dot));
+        let delivered = collect_prefixes(headers().map(|header| header.dot));
         let candidates = if delivered.is_empty() { delivered } else { delivered.union(&self.dependencies) };
         let (heads, stamp) = state.remote().summarize_heads(candidates, cut);
         let heads = selection.history.reduce_heads(&heads);
-        let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
+        let stamp = headers().fold(stamp, |latest, header| latest.max(header.get_stamp()));
         if heads.count_ranges() <= self.inputs.get_tuning().max_exact_head_count
             || !self.scope.is_subset(state.active())
         {
@@ -321,8 +350,7 @@ impl<'a> Plan<'a> {
         let own_heads =
             state.visibility().dependencies().union(unshown.as_ref().unwrap_or(&self.dependencies));
         // An entry can be visible without being shown: as the head of an open join, or on a former gateway.
-        let relayed =
-            entries().filter(|entry| !state.replica_set().active_filter().is_touched_by(entry.as_ref()));
+        let relayed = selection.relayed_dots.iter().copied().filter(|dot| !excluded.contains(*dot));
         let own_heads = own_heads.union(&collect_prefixes(relayed));
         // They also follow this device's other boards, so the requester's next commit would wait for those.
         if heads.count_ranges() > own_heads.count_ranges()
@@ -423,10 +451,10 @@ impl<'a> Plan<'a> {
     }
 }
 
-/// The smallest vector that has `entries`, which are many more than their writers.
-fn collect_prefixes<'a>(entries: impl Iterator<Item = &'a Entry>) -> DotSet {
+/// The smallest vector that has `dots`, which are many more than their writers.
+fn collect_prefixes(dots: impl Iterator<Item = Dot>) -> DotSet {
     let mut lengths = HashMap::<WriterId, u32>::default();
-    for Entry { dot, .. } in entries {
+    for dot in dots {
         let length = lengths.entry(dot.writer).or_default();
         *length = dot.sequence.max(*length);
     }

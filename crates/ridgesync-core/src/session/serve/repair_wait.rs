@@ -105,6 +105,11 @@ impl RepairWait {
         self.is_skipped || self.is_due_view_affordable(inputs)
     }
 
+    /// The due view, unless the response takes an earlier one.
+    pub fn get_due_view(&self) -> Option<Arc<RecentView>> {
+        (!self.is_skipped).then(|| self.due_view.clone())
+    }
+
     /// The responses with the next share, if one is due.
     pub fn poll_share(
         &mut self,

@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use super::backlog::Backlog;
 use super::catch_up::plan_catch_up;
 use super::entries::{EntrySource, select_latest_entries};
+use super::memory::SelectionMemory;
 use super::repair_wait::{CutLimit, RepairWait};
-use super::shared_transfer::{Membership, is_sharing_due};
+use super::shared_transfer::Membership;
 use super::short_chains::list_short_chains;
 use super::slices::SliceSource;
 use super::snapshots::{SnapshotSource, remove_cached_piece};
@@ -28,7 +29,7 @@ use crate::{BoardSet, Delivery, DotSet};
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 
-/// A response on the active boards is encoded ahead by up to this length instead. That covers the longest state transfer,
+/// A response on the active boards that holds its entries is encoded ahead by up to this length instead. That covers the longest state transfer,
 /// whose entries then no longer count against `Tuning::max_planned_bytes`. Its frames beyond the usual limit do.
 const ACTIVE_ENCODE_AHEAD_LENGTH: usize = 4 << 20;
 
@@ -50,7 +51,11 @@ pub struct Reply {
     repair_wait: Option<RepairWait>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
-    /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
+    /// The entries that `source` holds.
+    memory: SelectionMemory,
+    /// The frames of a response on the active boards that exceed the usual limit.
+    excess_frames: Option<Reservation>,
+    /// The memory of a `source` of relay data. It is kept until the last frame is written, also if that was encoded ahead, so that the
     /// links' rates limit how often an archive spends that CPU time.
     reservation: Option<Reservation>,
     queue: VecDeque<(Response, SentCounts)>,
@@ -138,10 +143,11 @@ impl Reply {
         peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
+        let is_extended = self.active_cut.is_some() && self.memory.is_reserved();
         self.produce(inputs, peer, channel)?;
-        if self.active_cut.is_some() {
-            let excess_length = self.queued_length.saturating_sub(ENCODE_AHEAD_LENGTHS.1);
-            self.reservation = Some(inputs.hub.get_catch_up_bytes().reserve_bytes(excess_length));
+        if is_extended {
+            let (length, now_ms) = (self.measure_excess_frames(), inputs.now.monotonic_ms);
+            self.excess_frames = Some(inputs.hub.get_catch_up_bytes().reserve_bytes(length, now_ms));
             self.is_queue_full = self.queued_length >= ACTIVE_ENCODE_AHEAD_LENGTH;
         } else {
             self.is_queue_full = self.queued_length >= ENCODE_AHEAD_LENGTHS.1;
@@ -165,6 +171,8 @@ impl Reply {
                 .queue
                 .pop_front_if(|(response, _)| matches!(response, Response::Step(_) | Response::End { .. }));
         }
+        let excess_length = self.measure_excess_frames();
+        self.excess_frames.iter_mut().for_each(|reservation| reservation.shrink_to(excess_length));
         is_complete
     }
 
@@ -181,7 +189,14 @@ impl Reply {
             self.repair_wait = RepairWait::start((request, is_first), inputs, peer, channel)?;
         }
         if self.repair_wait.as_ref().is_none_or(|wait| wait.has_ended(inputs)) {
-            self.membership.iter_mut().for_each(Membership::mark_uploaded);
+            if self.membership.as_ref().is_some_and(|member| !member.is_uploaded())
+                && !self.lacks_upload(inputs)
+            {
+                let due_view = self.repair_wait.as_ref().and_then(RepairWait::get_due_view);
+                self.membership
+                    .iter_mut()
+                    .for_each(|member| member.mark_uploaded(due_view.clone(), inputs.now.monotonic_ms));
+            }
             return Ok(true);
         }
         let now_ms = inputs.now.monotonic_ms;
@@ -237,17 +252,19 @@ impl Reply {
             && !request.held_boards.intersection(inputs.state.active()).is_empty()
     }
 
-    /// Whether the request waits for the memory of other responses.
-    pub fn poll_memory(&self, stream: Stream, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+    /// Whether the request waits for the memory of other responses, or for the other members of its group.
+    pub fn poll_memory(&mut self, stream: Stream, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        if self.memory.poll_wait(inputs)
+            || self.membership.as_ref().is_some_and(|member| member.awaits_group(inputs))
+        {
+            postpone_request(inputs.get_tuning().serve.shared_transfer_interval_ms, inputs, channel);
+            return true;
+        }
         let lacks_memory = !stream.is_urgent()
             && matches!(self.request, Some(Request::CatchUp(_)))
             && inputs.hub.get_planned_bytes().get_total() >= inputs.get_tuning().max_planned_bytes;
         if lacks_memory {
-            channel.link.report_postponement(inputs.now.monotonic_ms);
-            channel.wait_until(
-                inputs.now.monotonic_ms + inputs.get_tuning().serve.memory_check_interval_ms,
-                inputs.now,
-            );
+            postpone_request(inputs.get_tuning().serve.memory_check_interval_ms, inputs, channel);
         }
         lacks_memory
     }
@@ -270,23 +287,25 @@ impl Reply {
         }
         match request {
             Request::CatchUp(request) => {
-                let group = self.membership.as_ref().map(|member| &member.group);
-                let is_shared = group.is_some_and(|group| is_sharing_due(inputs, group));
-                let limit = match &self.repair_wait {
-                    Some(wait) => wait.choose_limit(is_shared, inputs)?,
+                let member = self.membership.as_ref().filter(|member| member.is_uploaded());
+                let sharing_member = member.filter(|member| member.is_sharing_due(inputs));
+                let mut limit = match &self.repair_wait {
+                    Some(wait) => wait.choose_limit(sharing_member.is_some(), inputs)?,
                     None => CutLimit::default(),
                 };
-                let Some(planned) = plan_catch_up(*inputs, (request, &limit, group), peer, channel)? else {
-                    channel.link.report_postponement(inputs.now.monotonic_ms);
-                    channel.wait_until(
-                        inputs.now.monotonic_ms + inputs.get_tuning().serve.shared_transfer_interval_ms,
-                        inputs.now,
-                    );
+                if let Some(member) = sharing_member {
+                    limit.view = limit.view.map(|view| member.group.advance_due_view(view));
+                }
+                let planned =
+                    plan_catch_up(*inputs, (request, &limit, member), &mut self.memory, peer, channel)?;
+                let Some(planned) = planned else {
+                    self.memory.release_reservation();
+                    postpone_request(inputs.get_tuning().serve.shared_transfer_interval_ms, inputs, channel);
                     return Ok(false);
                 };
                 // Entries were evicted during the planning. A newer view follows.
                 if inputs.store.get_removal_count() != state.log().removal_count() {
-                    self.membership = None;
+                    (self.membership, self.memory) = Default::default();
                     return Ok(false);
                 }
                 if matches!(request.purpose, Purpose::Active(_)) {
@@ -303,8 +322,12 @@ impl Reply {
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
                 }
-                self.reservation = (!stream.is_urgent())
-                    .then(|| inputs.hub.get_planned_bytes().reserve_bytes(planned.source.count_bytes()));
+                self.reservation = (!stream.is_urgent()).then(|| {
+                    inputs
+                        .hub
+                        .get_planned_bytes()
+                        .reserve_bytes(planned.source.count_bytes(), inputs.now.monotonic_ms)
+                });
                 self.source = Some(planned.source);
                 self.queue_responses(planned.opening, SentCounts::default());
             }
@@ -374,6 +397,7 @@ impl Reply {
         if let Some(Response::End { has_more }) = responses.last_mut() {
             *has_more |= self.omits_due_view;
             self.source = None;
+            self.memory.release_reservation();
         }
         for response in responses {
             let parts = split_response(response, max_length, &peer.partial_frames);
@@ -382,11 +406,21 @@ impl Reply {
         Ok(())
     }
 
+    fn measure_excess_frames(&self) -> usize {
+        self.queued_length.saturating_sub(ENCODE_AHEAD_LENGTHS.1)
+    }
+
     /// The first of `responses` carries `counts`.
     fn queue_responses(&mut self, responses: Vec<Response>, mut counts: SentCounts) {
         self.queued_length += responses.iter().map(measure_frame).sum::<usize>();
         self.queue.extend(responses.into_iter().map(|response| (response, std::mem::take(&mut counts))));
     }
+}
+
+/// Tells the peer that its request waits, and polls that again after `interval_ms`.
+fn postpone_request(interval_ms: u64, inputs: &Inputs<'_>, channel: &mut Channel) {
+    channel.link.report_postponement(inputs.now.monotonic_ms);
+    channel.wait_until(inputs.now.monotonic_ms + interval_ms, inputs.now);
 }
 
 /// About how many archived entries the response to `request` stands for, or its rest if it resumes a transfer.

@@ -1,17 +1,21 @@
 //! Sends entries in stamp order, with a step wherever they reach a cut.
 
+use super::memory::get_max_relay_length;
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use super::transfer::{collect_boards, read_entries};
 use crate::codec::SenderDictionary;
 use crate::session::channel::{Channel, create_stream_context};
 use crate::session::codec::FrameEncoder;
-use crate::session::frames::{CompactWriter, choose_bulk_length, encode_bulk_entries, is_large};
-use crate::session::history::History;
+use crate::session::frames::{
+    CompactWriter, LARGE_VALUE_LENGTH, choose_bulk_length, encode_bulk_entries, is_large,
+};
+use crate::session::history::{EntryHeader, History};
 use crate::session::sets::encode_heads;
 use crate::session::wire::{Frame, Response, Step, Steps};
 use crate::store::{StoreError, StoreReader};
-use crate::{DotSet, Entry};
+use crate::types::board_set::BoardFilter;
+use crate::{DotSet, Entry, ProtocolPath};
 
 /// Steps double in length up to this many times the first, so that short windows show progress.
 const MAX_STEP_GROWTH: usize = 6;
@@ -25,11 +29,21 @@ const BYTES_PER_ENTRY: usize = 192;
 /// On a link that is presumed local, fewer entries are not worth the CPU time of priming a dictionary.
 const MIN_COMPACT_ENTRY_COUNT: usize = 256;
 
+/// A response whose entries are not in memory reads about this many bytes of them at a time, which fill any frame.
+const BATCH_LENGTH: usize = 512 << 10;
+
 pub struct StepSource {
     /// The archive's own entries that precede the steps.
     leading_repairs: Vec<Entry>,
     /// Segment by segment, and in stamp order within each.
-    entries: Vec<Entry>,
+    headers: Vec<EntryHeader>,
+    /// The entries of `headers` from `batch_start` on: all of them, or one batch of `batch_length` bytes.
+    batch: Vec<Entry>,
+    batch_start: usize,
+    batch_length: usize,
+    filter: BoardFilter,
+    /// See [`Source::count_bytes`]. It also limits how many responses of relay data take CPU time at once.
+    byte_count: usize,
     /// Ascending cuts from above the base to the target.
     segments: Vec<Segment>,
     base: DotSet,
@@ -53,7 +67,7 @@ enum StepEncoding {
 
 struct Segment {
     cut: DotSet,
-    /// The index in `entries` after the segment's last entry.
+    /// The index in `headers` after the segment's last entry.
     end: usize,
     /// Whether the stamps of all its entries are known, so that a step can end anywhere in it.
     is_divisible: bool,
@@ -69,16 +83,16 @@ impl StepSource {
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
         let leading_repairs = read_entries(plan.inputs.store, &plan.leading_repairs)?;
         // Many entries on the active boards get the compact encoding also on a link that has not been measured.
-        let is_many = plan.active.is_some() && selection.entries.len() >= MIN_COMPACT_ENTRY_COUNT;
+        let is_many = plan.active.is_some() && selection.headers.len() >= MIN_COMPACT_ENTRY_COUNT;
         let bulk_length = choose_bulk_length(channel, is_many && !channel.link.is_known_local())
-            .or((selection.entries.is_empty() && leading_repairs.is_empty()).then_some(0));
+            .or((selection.headers.is_empty() && leading_repairs.is_empty()).then_some(0));
         let uses_dictionary = uses_dictionary && bulk_length.is_none() && !selection.entries.is_empty();
         let header = Steps {
             base: plan.base.clone().into(),
             scope: plan.scope.clone().into(),
             omitted: plan.find_omitted_boards(&selection).map(Into::into),
             uses_dictionary,
-            entry_count: (leading_repairs.len() + selection.entries.len()) as u64,
+            entry_count: (leading_repairs.len() + selection.headers.len()) as u64,
         };
         let has_omitted_entries = added.difference(state.archived()) != added;
         let heads = has_omitted_entries.then(|| plan.find_heads(&selection, &plan.target));
@@ -110,9 +124,19 @@ impl StepSource {
         let is_resumed = plan.active.is_some() && plan.request.covered != plan.request.from;
         let max_length = if is_resumed { MAX_STEP_GROWTH * first_length } else { usize::MAX };
         let step_length = (added.count_devices() * STEP_LENGTH_PER_DEVICE).clamp(first_length, max_length);
+        if selection.entries.len() < selection.headers.len() {
+            plan.inputs.hub.count_path(ProtocolPath::StepsInBatches);
+        }
+        let body_length: usize = selection.headers.iter().map(EntryHeader::get_length).sum();
         let source = Self {
+            byte_count: selection.headers.len() * BYTES_PER_ENTRY
+                + body_length.min(get_max_relay_length(&plan.inputs)),
             leading_repairs,
-            entries: selection.entries,
+            headers: selection.headers,
+            batch: selection.entries,
+            batch_start: 0,
+            batch_length: BATCH_LENGTH.min(plan.inputs.get_tuning().max_loaded_length),
+            filter: BoardFilter::new(&plan.scope),
             segments,
             base: plan.base.clone(),
             archived: state.archived().to_dots(),
@@ -136,19 +160,35 @@ impl StepSource {
         let segment = self.segments.get(position).filter(|segment| segment.is_divisible)?;
         let lower_cut = lower.map_or(&self.base, |lower| &lower.cut);
         // Dependencies have lower stamps, so the entries below any stamp are closed under them.
-        let limit = (self.entries[index].stamp, self.entries[index].dot);
+        let limit = (self.headers[index].get_stamp(), self.headers[index].dot);
         Some(lower_cut.union(&self.history.find_vector_before(&segment.cut.difference(lower_cut), limit)))
+    }
+
+    /// Reads the next batch once `batch` is sent. Returns false if the log no longer has its entries.
+    fn fill_batch(&mut self, store: &dyn StoreReader) -> Result<bool, StoreError> {
+        let (remainder, mut length) = (&self.headers[self.next_index..], 0);
+        if self.next_index < self.batch_start + self.batch.len() || remainder.is_empty() {
+            return Ok(true);
+        }
+        let last_index = remainder.iter().position(|header| {
+            length += header.get_length();
+            length >= self.batch_length
+        });
+        let headers = last_index.map_or(remainder, |index| &remainder[..=index]);
+        self.batch = self.history.read_entries(store, headers, &self.filter)?.unwrap_or_default();
+        self.batch_start = self.next_index;
+        Ok(!self.batch.is_empty())
     }
 }
 
 impl Source for StepSource {
     fn count_bytes(&self) -> usize {
-        self.entries.iter().map(|entry| BYTES_PER_ENTRY + entry.body.len()).sum()
+        self.byte_count
     }
 
     fn produce_responses(
         &mut self,
-        _: &dyn StoreReader,
+        store: &dyn StoreReader,
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError> {
         if !self.leading_repairs.is_empty() {
@@ -156,23 +196,28 @@ impl Source for StepSource {
             self.leading_repairs.drain(..entry_count);
             return Ok(vec![Response::Entries(frame)]);
         }
+        // The receiver would take an evicted entry for one without a slice on its boards.
+        if !self.fill_batch(store)? {
+            return Ok(vec![Response::End { has_more: true }]);
+        }
         let mut responses = Vec::new();
         if let Some(segment) = self.segments.iter().find(|segment| segment.end > self.next_index) {
-            let (entry_count, frame) =
-                encode_frame(&mut self.encoding, &self.entries[self.next_index..segment.end], channel);
+            let end = self.batch.len().min(segment.end - self.batch_start);
+            let entries = &self.batch[self.next_index - self.batch_start..end];
+            let (entry_count, frame) = encode_frame(&mut self.encoding, entries, channel);
             self.next_index += entry_count;
             self.step_start.1 += frame.as_bytes().len();
             responses.push(Response::StepEntries(frame));
         }
-        if self.next_index == self.entries.len() {
+        if self.next_index == self.headers.len() {
             responses.extend([Response::Step(self.last_step.clone()), Response::End { has_more: false }]);
             return Ok(responses);
         }
         // A short remainder joins the current step. A few large entries can take many windows.
         let (start_index, step_length) = self.step_start;
-        let remainder = &self.entries[self.next_index..];
-        let has_remainder =
-            remainder.len() > (self.next_index - start_index) / 4 || remainder.iter().any(is_large);
+        let remainder = &self.headers[self.next_index..];
+        let has_remainder = remainder.len() > (self.next_index - start_index) / 4
+            || remainder.iter().any(|header| header.get_length() > LARGE_VALUE_LENGTH);
         if step_length >= self.step_lengths.0
             && has_remainder
             && let Some(cut) = self.find_cut_before(self.next_index)
@@ -223,7 +268,7 @@ fn create_encoder(
 fn divide_into_segments(plan: &Plan<'_>, selection: &mut Selection) -> Vec<Segment> {
     let (state, target) = (plan.inputs.state, &plan.target);
     let is_whole = |from: &DotSet, to: &DotSet| to.difference(from).is_subset(state.whole());
-    let needs_known_cuts = selection.entries.len() > 1 && !is_whole(&plan.base, target);
+    let needs_known_cuts = selection.headers.len() > 1 && !is_whole(&plan.base, target);
     let (mut segments, mut previous) = (Vec::new(), plan.base.clone());
     for known in state.list_cuts().filter(|_| needs_known_cuts).map(|cut| &**cut).chain([target]) {
         let cut = previous.union(&known.intersection(target));
@@ -237,12 +282,12 @@ fn divide_into_segments(plan: &Plan<'_>, selection: &mut Selection) -> Vec<Segme
     if let [lower_segments @ .., _] = &segments[..]
         && !lower_segments.is_empty()
     {
-        selection.entries.sort_by_cached_key(|entry| {
-            lower_segments.partition_point(|segment| !segment.cut.contains(entry.dot))
-        });
+        let find_segment = |dot| lower_segments.partition_point(|segment| !segment.cut.contains(dot));
+        selection.headers.sort_by_cached_key(|header| find_segment(header.dot));
+        selection.entries.sort_by_cached_key(|entry| find_segment(entry.dot));
     }
     for segment in &mut segments {
-        segment.end = selection.entries.partition_point(|entry| segment.cut.contains(entry.dot));
+        segment.end = selection.headers.partition_point(|header| segment.cut.contains(header.dot));
     }
     segments
 }

@@ -4,6 +4,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use super::memory::SelectionMemory;
 use super::plan::{Plan, Selection};
 use super::repair_wait::find_referenced_dots;
 use super::source::Source;
@@ -136,8 +137,12 @@ impl TransferSource {
         )))
     }
 
-    /// The rest of the transfer that the requester has staged, if this device can compute it.
-    pub fn resume(plan: &Plan<'_>, channel: &Channel) -> Result<Started, StoreError> {
+    /// The rest of the transfer that the requester has staged, if this device can compute it within `memory`.
+    pub fn resume(
+        plan: &Plan<'_>,
+        memory: &mut SelectionMemory,
+        channel: &Channel,
+    ) -> Result<Started, StoreError> {
         let Some((sets, start)) = plan.active.and_then(|active| active.resumption.as_ref()) else {
             return Ok(None);
         };
@@ -157,8 +162,9 @@ impl TransferSource {
         if !plan.has_boards() || !sets.base.is_subset(&sets.cut) || !whole.is_subset(state.whole()) {
             return Ok(None);
         }
-        let selection = plan.select_entries(&sets.archived, state.notices().applied_write_offs(), true)?;
-        if !plan.has_applied_unchanged(&selection) {
+        let mut selection =
+            plan.select_entries(&sets.archived, state.notices().applied_write_offs(), true)?;
+        if !memory.load_selection(&plan, &mut selection, true)? || !plan.has_applied_unchanged(&selection) {
             return Ok(None);
         }
         let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
@@ -347,7 +353,7 @@ fn has_long_item(difference: &Difference, start: &SlotPosition, max_length: usiz
 }
 
 /// The target, or a lower cut if the entries up to that have more than `max_length` bytes.
-pub fn limit_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSet {
+fn limit_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSet {
     let (added, mut length) = (plan.target.difference(&plan.base), 0);
     let excess = selection.entries.iter().skip(1).find(|entry| {
         length += entry.body.len();
