@@ -35,8 +35,8 @@ pub(crate) struct Walker {
 struct Cursor {
     /// The entries that have not entered the cut.
     remaining: DotRange,
-    /// The dependencies of the first few of them.
-    read_ahead: VecDeque<SmallVec<[Dot; 2]>>,
+    /// The dependencies and the length of the first few of them.
+    read_ahead: VecDeque<(SmallVec<[Dot; 2]>, usize)>,
     /// The cursors that wait for this writer, each with the sequence number that it needs.
     waiters: Vec<(WriterId, u32)>,
 }
@@ -50,6 +50,17 @@ impl Walker {
         whole: &DotSet,
         limit: u64,
     ) -> Result<Cut, StoreError> {
+        Ok(self.walk_with_length(store, (cut, whole), limit, usize::MAX)?.0)
+    }
+
+    /// Like [`Walker::walk`], and also ends once the added entries have `max_length` bytes. Returns their length too.
+    pub fn walk_with_length(
+        &mut self,
+        store: &dyn StoreReader,
+        (cut, whole): (&Cut, &DotSet),
+        limit: u64,
+        max_length: usize,
+    ) -> Result<(Cut, usize), StoreError> {
         let candidates = whole
             .difference(cut)
             .filter_ranges(|range| range.first == cut.get_prefix_length(range.writer) + 1);
@@ -59,8 +70,9 @@ impl Walker {
             candidates.ranges().map(|range| (range.writer, create_cursor(range))).collect();
         self.missing.retain(|waiting, _| !cut.contains(*waiting));
         let mut ready: Vec<WriterId> = candidates.ranges().map(|range| range.writer).collect();
-        let mut walked_count = 0;
+        let (mut walked_count, mut walked_length) = (0, 0);
         while walked_count < limit
+            && walked_length < max_length
             && let Some(&writer) = ready.last()
         {
             let remaining = cursors[&writer].remaining;
@@ -72,7 +84,7 @@ impl Walker {
             let mut missing = self.missing.remove(&next).filter(|dot| is_missing(&cursors, dot));
             if missing.is_none() {
                 cursors.get_mut(&writer).expect("ready writers have a cursor").fill_read_ahead(store)?;
-                let Some(dependencies) = cursors[&writer].read_ahead.front() else {
+                let Some((dependencies, _)) = cursors[&writer].read_ahead.front() else {
                     ready.pop();
                     continue;
                 };
@@ -87,7 +99,7 @@ impl Walker {
                 continue;
             }
             let cursor = cursors.get_mut(&writer).expect("ready writers have a cursor");
-            cursor.read_ahead.pop_front();
+            walked_length += cursor.read_ahead.pop_front().map_or(0, |(_, length)| length);
             cursor.remaining.first += 1;
             ready.extend(
                 cursor
@@ -100,7 +112,7 @@ impl Walker {
         let walked = candidates
             .ranges()
             .map(|range| DotRange { last: cursors[&range.writer].remaining.first - 1, ..range });
-        Ok(cut.extend(&walked.collect()))
+        Ok((cut.extend(&walked.collect()), walked_length))
     }
 
     /// A dependency that keeps `waiting`, the next entry of its writer, out of the cut.
@@ -118,7 +130,7 @@ impl Cursor {
         let range = DotRange { last: last.min(first.saturating_add(READ_AHEAD_COUNT - 1)), ..self.remaining };
         store.scan_entries(&[range], &mut |entry| {
             if entry.is_whole() && entry.dot.sequence == first + self.read_ahead.len() as u32 {
-                self.read_ahead.push_back(entry.dependencies().collect());
+                self.read_ahead.push_back((entry.dependencies().collect(), entry.body.len()));
             }
         })
     }

@@ -80,12 +80,14 @@ pub(crate) use lost_versions::VersionSearch;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::SUBSTITUTE_CREATE_STAMP;
 pub(crate) use orphans::{
-    build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_matches, visit_changed_slots,
+    build_orphan_repair, can_identify_orphan, filter_map_changed_slots, is_orphan, visit_changed_matches,
+    visit_changed_slots,
 };
 pub use overlap::Overlap;
 pub use path_compression::compress_paths;
 pub use properties::BoardUpdate;
 pub(crate) use properties::build_acceptance;
+pub(crate) use repair::{TaskRepair, build_task_repairs, is_repair, join_repairs};
 pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub use reserved_names::is_counter_marker;

@@ -10,7 +10,7 @@ use super::{
     Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
     SlotFilter, TaskIndex, WriteTime, build_repair,
 };
-use crate::types::parallel::update_in_parallel;
+use crate::types::parallel::{map_items, update_in_parallel};
 use crate::{BoardId, Stamp};
 
 /// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
@@ -29,13 +29,10 @@ pub fn visit_changed_matches(
     mut visit: impl FnMut(BoardId, &Slot),
 ) {
     let empty = BoardState::default();
-    let mut changes: Vec<_> = (earlier.diff(boards))
-        .filter_map(|difference| match difference {
-            DiffItem::Add(board, state) => Some((*board, &empty, state, SmallVec::<[&Slot; 4]>::new())),
-            DiffItem::Update { old, new } => Some((*new.0, old.1, new.1, SmallVec::new())),
-            DiffItem::Remove(..) => None,
-        })
-        .collect();
+    let mut changes = Vec::from_iter(
+        list_changed_boards(boards, earlier, &empty)
+            .map(|(board, old_state, state)| (board, old_state, state, SmallVec::<[&Slot; 4]>::new())),
+    );
     // A new board is not searched, and its slots could be many.
     update_in_parallel(&mut changes, |(_, old_state, state, slots)| {
         if old_state.slots.count_bytes() > 0 {
@@ -48,6 +45,36 @@ pub fn visit_changed_matches(
             _ => slots.into_iter().for_each(|slot| visit(board, slot)),
         }
     }
+}
+
+/// The results of `map` for the slots of `boards` that have changed since `earlier`, ascending by board and key. It calls `map`
+/// on several threads.
+pub fn filter_map_changed_slots<R: Send>(
+    boards: &BoardMap,
+    earlier: &BoardMap,
+    map: impl Fn(BoardId, &Slot) -> Option<R> + Sync,
+) -> Vec<R> {
+    let empty = BoardState::default();
+    let changes = Vec::from_iter(list_changed_boards(boards, earlier, &empty));
+    let results = map_items(&changes, true, |&(board, old_state, state)| {
+        let mut results = Vec::new();
+        state.visit_changed_slots(old_state, |slot| results.extend(map(board, slot)));
+        results
+    });
+    results.into_iter().flatten().collect()
+}
+
+/// Each of `boards` that differs in `earlier`, with its state there or `empty`, and its present state.
+fn list_changed_boards<'a>(
+    boards: &'a BoardMap,
+    earlier: &'a BoardMap,
+    empty: &'a BoardState,
+) -> impl Iterator<Item = (BoardId, &'a BoardState, &'a BoardState)> {
+    earlier.diff(boards).filter_map(move |difference| match difference {
+        DiffItem::Add(board, state) => Some((*board, empty, state)),
+        DiffItem::Update { old, new } => Some((*new.0, old.1, new.1)),
+        DiffItem::Remove(..) => None,
+    })
 }
 
 /// Whether [`is_orphan`] holds for `slot` on all boards if it does on `boards`.

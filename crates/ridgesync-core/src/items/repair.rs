@@ -1,10 +1,15 @@
 //! Builds the entry that repairs several tasks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
 
 use super::repair_scope::{MAX_UNIFORM_LENGTH, RepairScope};
-use super::{Birth, BoardMap, ItemKey, TaskIndex};
-use crate::BoardId;
+use super::{Birth, BoardMap, ItemKey, TaskIndex, parse_slice};
+use crate::types::parallel::map_items;
+use crate::{BoardId, EntryRef};
 
 /// The slices of one entry that repairs each task in `slots`, ascending by board. `index` must be current.
 pub fn build_repair<'a>(
@@ -27,8 +32,57 @@ pub fn build_repair_with_limit<'a>(
     for (board, key) in slots {
         boards_by_key.entry(key).or_default().push(board);
     }
-    let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    for (key, start_boards) in boards_by_key {
+    let build_task_repair = |(key, start_boards): (_, Vec<_>)| {
+        TaskRepair::new(boards, index, key, &start_boards, max_uniform_length)
+    };
+    join_repairs(&mut Vec::from_iter(boards_by_key.into_iter().map(build_task_repair)))
+}
+
+/// The repair of each task in `slots`, in the order of their first slots. No repair changes the slots of another, so they can
+/// be applied in any order. `index` must be current.
+pub fn build_task_repairs<'a>(
+    boards: &'a BoardMap,
+    index: &TaskIndex,
+    slots: impl IntoIterator<Item = (BoardId, ItemKey<'a>)>,
+) -> Vec<TaskRepair<'a>> {
+    let (mut tasks, mut task_indexes) =
+        (Vec::<(ItemKey<'_>, SmallVec<[BoardId; 2]>)>::new(), HashMap::default());
+    for (board, key) in slots {
+        let task_index = *task_indexes.entry(key).or_insert(tasks.len());
+        if task_index == tasks.len() {
+            tasks.push((key, SmallVec::new()));
+        }
+        tasks[task_index].1.push(board);
+    }
+    map_items(&tasks, index.stores_every_board(), |(key, start_boards)| {
+        TaskRepair::new(boards, index, *key, start_boards, MAX_UNIFORM_LENGTH)
+    })
+}
+
+/// The encoded operations that repair one task.
+pub struct TaskRepair<'a> {
+    key: ItemKey<'a>,
+    /// The number of slots for which it was requested.
+    pub slot_count: usize,
+    bytes: Vec<u8>,
+    /// The board of each operation, and its range in `bytes`.
+    operations: SmallVec<[(BoardId, Range<usize>); 4]>,
+}
+
+impl<'a> TaskRepair<'a> {
+    /// The length of its operations. It is 0 if the task gets no repair.
+    pub fn count_bytes(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn new(
+        boards: &'a BoardMap,
+        index: &TaskIndex,
+        key: ItemKey<'a>,
+        start_boards: &[BoardId],
+        max_uniform_length: usize,
+    ) -> Self {
+        let (mut bytes, mut ranges) = (Vec::new(), SmallVec::new());
         // Unlinked slots of unknown birth may be different items, so each has a repair of its own.
         let group_length = if key.birth == Birth::Unknown { 1 } else { start_boards.len() };
         let mut repaired_boards = BTreeSet::new();
@@ -44,11 +98,25 @@ pub fn build_repair_with_limit<'a>(
             let operations = scope.build_operations(winner, max_uniform_length);
             // A slice has one operation per key. A slot that this skips is found again once the entry is applied.
             if operations.iter().all(|(board, _)| !repaired_boards.contains(board)) {
-                for (board, operation) in operations {
-                    repaired_boards.insert(board);
-                    operation.write(slices.entry(board).or_default());
+                for (board, operation) in &operations {
+                    let start = bytes.len();
+                    repaired_boards.insert(*board);
+                    operation.write(&mut bytes);
+                    ranges.push((*board, start..bytes.len()));
                 }
             }
+        }
+        Self { key, slot_count: start_boards.len(), bytes, operations: ranges }
+    }
+}
+
+/// The slices of one entry with `repairs`, ascending by board. It sorts `repairs`.
+pub fn join_repairs(repairs: &mut [TaskRepair<'_>]) -> Vec<(BoardId, Vec<u8>)> {
+    repairs.sort_unstable_by_key(|repair| repair.key);
+    let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
+    for TaskRepair { bytes, operations, .. } in repairs {
+        for (board, range) in operations {
+            slices.entry(*board).or_default().extend_from_slice(&bytes[range.clone()]);
         }
     }
     slices.into_iter().collect()
@@ -59,4 +127,10 @@ pub fn collect_slices(operations: &[(BoardId, Vec<u8>)]) -> Vec<(BoardId, Vec<u8
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
     operations.iter().for_each(|(board, operation)| slices.entry(*board).or_default().extend(operation));
     slices.into_iter().collect()
+}
+
+/// Whether the engine wrote `entry`, and no client.
+pub fn is_repair(entry: EntryRef<'_>) -> bool {
+    let mut operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
+    operations.next().is_some_and(|operation| operation.effect.is_maintenance())
 }

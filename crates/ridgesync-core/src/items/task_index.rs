@@ -12,6 +12,7 @@ use super::repair_scope::RepairScope;
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
+use crate::types::parallel::map_items;
 
 /// Follows the changes of one device's boards.
 ///
@@ -46,6 +47,16 @@ struct IndexEntry {
 
 /// The hash of a slot's key, its board, and the slot.
 type ChangedSlot<'a> = (u64, BoardId, &'a Slot);
+
+/// A changed slot with all that the index reads of it, so that other threads can compute that.
+struct ClassifiedSlot<'a> {
+    slot: &'a Slot,
+    /// The hash of its key.
+    hash: u64,
+    /// See [`IndexScope::needs_check`].
+    needs_check: bool,
+    is_listed: bool,
+}
 
 /// What the boards of a device must not show as it is. Both lists are ascending by key.
 #[derive(Debug, Default)]
@@ -97,16 +108,28 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let mut inconsistencies = Inconsistencies::default();
-        for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
+        let groups = Vec::from_iter(changed.chunk_by(|left, right| left.0 == right.0));
+        let results = map_items(&groups, self.stores_every_board, |changes| {
+            let mut changes = SmallVec::<[_; 8]>::from_slice(changes);
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
+            let mut inconsistencies = Inconsistencies::default();
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
                 self.check_task(boards, changes, &mut inconsistencies);
             }
+            inconsistencies
+        });
+        let mut inconsistencies = Inconsistencies::default();
+        for Inconsistencies { slots, operations } in results {
+            inconsistencies.slots.extend(slots);
+            inconsistencies.operations.extend(operations);
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
         inconsistencies.operations.sort_by(|left, right| get_target(left).cmp(&get_target(right)));
         inconsistencies
+    }
+
+    pub(super) fn stores_every_board(&self) -> bool {
+        self.stores_every_board
     }
 
     /// Indexes `boards` by the hashes that their chunks have stored.
@@ -145,10 +168,10 @@ impl TaskIndex {
         boards: &'a BoardMap,
         mut visit: impl FnMut(ChangedSlot<'a>),
     ) {
-        let mut removed = BTreeSet::new();
+        let (mut removed, mut changes, empty) = (BTreeSet::new(), Vec::new(), BoardState::default());
         for difference in earlier.diff(boards) {
             let (&board, old_state, state) = match difference {
-                DiffItem::Add(board, state) => (board, &BoardState::default(), state),
+                DiffItem::Add(board, state) => (board, &empty, state),
                 DiffItem::Update { old, new } => (new.0, old.1, new.1),
                 DiffItem::Remove(board, _) => {
                     removed.extend(self.board_indices.get(board).copied());
@@ -160,15 +183,21 @@ impl TaskIndex {
                     || state.pending_tasks().next().is_some()
                     || state.slots().any(|slot| slot.may_have_conflict() || slot.has_deleted_values())
             };
-            if self.stores_every_board && earlier.is_empty() && !has_open_slot() {
-                continue;
+            if !self.stores_every_board || !earlier.is_empty() || has_open_slot() {
+                changes.push((board, old_state, state));
             }
+        }
+        let stores_every_board = self.stores_every_board;
+        let changed_slots = map_items(&changes, stores_every_board, |&(board, old_state, state)| {
+            let (scope, mut slots) = (IndexScope { board, stores_every_board }, Vec::new());
+            state.visit_changed_slots(old_state, |slot| slots.extend(ClassifiedSlot::new(scope, slot)));
+            slots
+        });
+        for (&(board, ..), slots) in changes.iter().zip(changed_slots) {
             let board_index = self.insert_board(board);
-            state.visit_changed_slots(old_state, |slot| {
-                if let Some(hash) = self.insert_slot((board, board_index), slot) {
-                    visit((hash, board, slot));
-                }
-            });
+            for classified in slots.into_iter().filter(|slot| self.insert_slot(board_index, slot)) {
+                visit((classified.hash, board, classified.slot));
+            }
         }
         if !removed.is_empty() {
             self.entries.retain(|entry| !removed.contains(&{ entry.board_index }));
@@ -273,24 +302,34 @@ impl TaskIndex {
         indices.into_iter().map(|index| self.board_ids[index as usize]).collect()
     }
 
-    /// Returns the hash of the key of `slot`, unless no other board can have the item.
-    fn insert_slot(&mut self, (board, board_index): (BoardId, u32), slot: &Slot) -> Option<u64> {
-        let scope = IndexScope { board, stores_every_board: self.stores_every_board };
-        if !scope.needs_check(slot) {
-            let is_unlisted_task = !self.stores_every_board && slot.key().birth.board().is_some();
-            let hash = is_unlisted_task.then(|| slot.key().compute_hash());
-            return hash.filter(|&hash| !self.list_boards_by_hash(hash).is_empty());
+    /// Returns false if no other board can have the item of `slot`.
+    fn insert_slot(&mut self, board_index: u32, slot: &ClassifiedSlot<'_>) -> bool {
+        let (hash, entry) = (slot.hash, IndexEntry { hash: slot.hash, board_index });
+        if !slot.needs_check {
+            return !self.list_boards_by_hash(hash).is_empty();
         }
-        let hash = slot.key().compute_hash();
-        let entry = IndexEntry { hash, board_index };
-        if scope.lists_slot(slot) {
+        if slot.is_listed {
             if self.initial_entries.list_board_indexes(hash).all(|other| other != board_index) {
                 self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
             }
         } else if let Ok(found) = self.entries.find_entry(hash, |other| *other == entry) {
             found.remove();
         }
-        Some(hash)
+        true
+    }
+}
+
+impl<'a> ClassifiedSlot<'a> {
+    /// `None` if `slot` alone shows that no other board can have its item.
+    fn new(scope: IndexScope, slot: &'a Slot) -> Option<Self> {
+        let needs_check = scope.needs_check(slot);
+        let is_unlisted_task = || !scope.stores_every_board && slot.key().birth.board().is_some();
+        (needs_check || is_unlisted_task()).then(|| Self {
+            slot,
+            hash: slot.key().compute_hash(),
+            needs_check,
+            is_listed: needs_check && scope.lists_slot(slot),
+        })
     }
 }
 

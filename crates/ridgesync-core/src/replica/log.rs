@@ -2,16 +2,21 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
+use std::mem::take;
 
 use super::duplicates::{find_duplicates, record_lineage};
 use super::names::learn_board_updates;
 use super::requests::index_requests;
 use super::staging::Staging;
 use crate::entry::Exemption;
+use crate::items::is_repair;
 use crate::state::{LogEvent, RelayEvent, State, VisibilityEvent, create_placeholder};
 use crate::store::{Store, StoreError};
 use crate::types::request_identity::RequestIdentity;
-use crate::{BoardId, Dot, DotSet, Entry, EntryRef, Stamp};
+use crate::{BoardId, Dot, DotRange, DotSet, Entry, EntryRef, Stamp};
+
+/// The slices of one entry, ascending by board.
+pub type Slices = Vec<(BoardId, Vec<u8>)>;
 
 /// Removes `dots` from the log and from `whole` and `coverage`.
 pub fn forget_entries(staging: &mut Staging<impl Store>, dots: &DotSet) -> Result<(), StoreError> {
@@ -88,6 +93,10 @@ pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>)
     })?;
     let added_bytes: u64 =
         entries.iter().map(|entry| state.budget().count_foreign_bytes(entry.as_ref())).sum();
+    if state.role().is_archive() {
+        let repairs = entries.iter().filter(|entry| is_repair(Entry::as_ref(entry))).map(|entry| entry.dot);
+        staging.downloads.record_received_repairs(&repairs.collect(), state.visible());
+    }
     staging.store.put_entries(&entries)?;
     index_requests(staging, &entries)?;
     learn_board_updates(staging, &entries)?;
@@ -129,16 +138,7 @@ pub fn append_tagged_entry(
     }
     let waiting = staging.state.find_waiting_own_dots();
     let heads = staging.state.visibility().dependencies().union(&waiting);
-    let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
-    let exemptions = staging
-        .state
-        .get_exclusion()
-        .list_exemptions(stamp, slices)
-        .into_iter()
-        .map(Exemption::to_header_dot);
-    let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
-    let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
-    let entries = [Entry::new(dot, stamp, Some(&header), slices)];
+    let entries = [create_entry(&staging.state, (dot, stamp), tags, &heads, slices)];
     staging.store.put_entries(&entries)?;
     staging.record(if waiting.is_empty() {
         VisibilityEvent::Committed(dot)
@@ -147,6 +147,52 @@ pub fn append_tagged_entry(
     })?;
     find_duplicates(staging, &entries)?;
     Ok(dot)
+}
+
+/// Like [`append_entry`] without a request, for each stamp and its slices. It stores them together, and applies them in one step.
+pub fn append_entries(
+    staging: &mut Staging<impl Store>,
+    entries: &[(Stamp, Slices)],
+) -> Result<(), StoreError> {
+    if entries.len() <= 1 || !staging.state.find_waiting_own_dots().is_empty() {
+        return entries
+            .iter()
+            .try_for_each(|(stamp, slices)| append_entry(staging, *stamp, None, slices).map(drop));
+    }
+    let first = staging.author.allocate_dot(&staging.state);
+    if first.sequence == 1 {
+        record_lineage(staging, first.writer)?;
+    }
+    let mut heads = staging.state.visibility().dependencies().clone();
+    let dots = (first.sequence..).map(|sequence| Dot::new(first.writer, sequence));
+    let appended = Vec::from_iter(entries.iter().zip(dots.take_while(|dot| dot.is_valid())).map(
+        |((stamp, slices), dot)| create_entry(&staging.state, (dot, *stamp), [], &take(&mut heads), slices),
+    ));
+    staging.store.put_entries(&appended)?;
+    let last = first.sequence + (appended.len() as u32 - 1);
+    staging.record(VisibilityEvent::CommittedRange(DotRange { last, ..first.into() }))?;
+    // The next writer takes the entries for which this one has no sequence number.
+    append_entries(staging, &entries[appended.len()..])
+}
+
+/// A local entry that follows its predecessor and `heads`.
+fn create_entry(
+    state: &State,
+    (dot, stamp): (Dot, Stamp),
+    tags: impl IntoIterator<Item = Dot>,
+    heads: &DotSet,
+    slices: &[(BoardId, Vec<u8>)],
+) -> Entry {
+    let dependencies = heads.last_dots().filter(|head| head.writer != dot.writer);
+    let exemptions =
+        state.get_exclusion().list_exemptions(stamp, slices).into_iter().map(Exemption::to_header_dot);
+    let header: Vec<Dot> = tags.into_iter().chain(exemptions).chain(dependencies).collect();
+    Entry::new(
+        dot,
+        stamp,
+        Some(&header),
+        slices.iter().map(|(board, operations)| (*board, operations.as_slice())),
+    )
 }
 
 /// Replaces each of `entries` that is written off by its placeholder, and adds its reissue.

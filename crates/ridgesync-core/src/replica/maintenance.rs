@@ -16,6 +16,12 @@ impl<S: Store> Replica<S> {
         self.run_staged(|staging, tasks| tasks.advance(staging, now))
     }
 
+    /// Whether [`Replica::advance`] has applied and repaired a part of a long upload since the last flush. Unless the host flushes
+    /// then, the next local commit waits for the writing of all parts.
+    pub fn is_flush_due(&self) -> bool {
+        self.tasks.is_flush_due
+    }
+
     /// The monotonic time after `now` at which an open response times out, and [`Replica::advance`] may have work again.
     pub fn find_download_deadline_ms(&self, now: Time) -> Option<u64> {
         self.staging.downloads.find_deadline_ms(now)

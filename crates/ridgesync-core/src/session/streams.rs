@@ -33,7 +33,7 @@ pub const UPLOAD: Stream = Stream::new(Priority::Active, 2);
 /// On an uplink, the boards of the tablets on the requester's local links.
 pub const CREW_BOARDS: Stream = Stream::new(Priority::Active, 3);
 
-/// An archive takes up to this many entries of another archive's view as one unit.
+/// An archive shows up to this many entries of another archive's response together.
 pub const MAX_REPLICATED_COUNT: u64 = 1 << 17;
 
 /// The snapshots that the requester needs.

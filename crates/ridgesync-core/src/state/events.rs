@@ -48,10 +48,8 @@ define_event! {
 
 impl Event {
     pub fn is_local_commit(&self) -> bool {
-        matches!(
-            self,
-            Self::Visibility(VisibilityEvent::Committed(_) | VisibilityEvent::CommittedDetached(_))
-        )
+        use VisibilityEvent::*;
+        matches!(self, Self::Visibility(Committed(_) | CommittedRange(_) | CommittedDetached(_)))
     }
 
     /// Whether it changes the visible cut, also where no active board changes.
@@ -64,7 +62,8 @@ impl Event {
     fn may_open_gap(&self) -> bool {
         match self {
             Self::Visibility(event) => {
-                !matches!(event, VisibilityEvent::Committed(_) | VisibilityEvent::Advanced(..))
+                use VisibilityEvent::*;
+                !matches!(event, Committed(_) | CommittedRange(_) | Advanced(..))
             }
             Self::Log(event) => matches!(event, LogEvent::Removed(_) | LogEvent::Dropped(_)),
             event => matches!(event, Self::Transfer(TransferEvent::Applied(_))),

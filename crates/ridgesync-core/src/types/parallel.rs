@@ -33,6 +33,20 @@ pub fn update_in_parallel<T: Send>(items: &mut [T], update: impl Fn(&mut T) + Sy
     });
 }
 
+/// The results of `map` for each of `items`, in their order. Without `is_parallel`, the calling thread computes them all.
+pub fn map_items<'a, T: Sync, R: Send>(
+    items: &'a [T],
+    is_parallel: bool,
+    map: impl Fn(&'a T) -> R + Sync,
+) -> Vec<R> {
+    if !is_parallel {
+        return items.iter().map(map).collect();
+    }
+    let mut pairs = Vec::from_iter(items.iter().map(|item| (item, None)));
+    update_in_parallel(&mut pairs, |(item, result)| *result = Some(map(item)));
+    pairs.into_iter().filter_map(|(_, result)| result).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

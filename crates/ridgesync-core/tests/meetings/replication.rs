@@ -63,6 +63,26 @@ fn a_connected_archive_stores_the_repairs_of_an_upload_and_repeats_none() {
 }
 
 #[test]
+fn a_view_that_exceeds_a_frame_is_pushed_and_shown_as_one_unit() {
+    let mut network = create_conflicts();
+    connect_archives(&mut network);
+    (0..80)
+        .for_each(|index| network.fleet.create_large_item(TABLET, 'A', &format!("large-{index}"), 8, 60_000));
+    network.fleet.run_meeting(TABLET, ARCHIVES[0], false);
+    let [expected, earlier] =
+        ARCHIVES.map(|archive| network.fleet.replicas[archive].view().visible_cut().clone());
+    network.links[0].bytes_per_tick = Some(1 << 20);
+    let get_view = |network: &Network| network.fleet.replicas[ARCHIVES[1]].view();
+    network.run_until(400, |network| *get_view(network).whole_dots() != earlier);
+    assert_eq!(*get_view(&network).visible_cut(), earlier);
+    assert!(!expected.is_subset(get_view(&network).whole_dots()));
+    network.run_until(400, |network| *get_view(network).visible_cut() != earlier);
+    assert_eq!(*get_view(&network).visible_cut(), expected);
+    assert_eq!(count_repairs(&network), [TASK_COUNT, 0, 0]);
+    assert_eq!(network.links[0].get_listener_progress().expected_entries, 0);
+}
+
+#[test]
 fn a_tablet_stores_the_repairs_while_the_other_archive_is_paused() {
     let mut network = create_conflicts();
     network.fleet.tuning.max_undivided_repair_count = 0;

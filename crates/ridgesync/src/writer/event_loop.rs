@@ -231,6 +231,8 @@ impl EventLoop {
                 self.needs_advance = false;
                 self.advance_deadline_ms = self.storage.replica().find_download_deadline_ms(now);
                 self.staged_replies.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
+            } else if self.storage.replica().is_flush_due() {
+                self.storage.flush()?;
             }
         } else if !self.maintenance_requests.is_empty() {
             self.run_maintenance()?;

@@ -19,6 +19,8 @@ pub struct Downloads {
     has_ended_response: bool,
     /// Whether a peer has served a join, and `Replica::advance` has not run out of work since.
     has_served_join: bool,
+    /// On an archive, includes the repairs that it has stored in this run and does not show.
+    received_repairs: DotSet,
 }
 
 impl Downloads {
@@ -60,6 +62,16 @@ impl Downloads {
     /// Notes that the visible cut has every step that it can have.
     pub fn record_catch_up(&mut self) {
         (self.has_undone_step, self.has_ended_response) = (false, false);
+    }
+
+    /// Adds `dots` to the received repairs, and removes those that are `visible`.
+    pub fn record_received_repairs(&mut self, dots: &DotSet, visible: &DotSet) {
+        self.received_repairs = self.received_repairs.union(dots).difference(visible);
+    }
+
+    /// Whether a received repair is not `visible`.
+    pub fn has_waiting_repairs(&self, visible: &DotSet) -> bool {
+        !self.received_repairs.is_subset(visible)
     }
 
     /// Ends that wait, since an entry on the active boards has arrived outside the responses that it is for.

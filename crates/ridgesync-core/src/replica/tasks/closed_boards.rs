@@ -16,7 +16,7 @@ use crate::{BoardId, BoardSet, DeviceId, Time};
 pub fn apply_board_updates(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
     let changed =
         staging.changes().iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
-    for board in changed.copied().collect::<Vec<_>>() {
+    for board in changed.copied().collect::<BoardSet>().iter() {
         let Some(slots) = staging.state.boards().get(&board) else { continue };
         // A state transfer brings updates without their entries.
         let label = Label::from_board(slots);

@@ -17,6 +17,9 @@ const IMMEDIATE_DEADLINE_S: u64 = 0;
 /// How many of each own writer's latest unarchived entries make this device an author.
 const AUTHOR_HISTORY_COUNT: u32 = 4_096;
 
+/// The most slots that one step of an archive repairs. Each step copies the chunks that it changes.
+const MAX_ARCHIVE_STEP_COUNT: usize = 4_096;
+
 /// A board and an item id.
 type SlotName = (BoardId, String);
 
@@ -55,7 +58,8 @@ pub fn repair_slots(
     let durations = staging.state.settings().tuning.replica;
     let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, &durations, now.wall_s);
     let deadlines = staging.state.repairs().deadlines().iter().filter(|(_, deadline)| has_passed(**deadline));
-    let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(MAX_SLOT_COUNT).collect();
+    let max_count = if staging.state.role().is_archive() { MAX_ARCHIVE_STEP_COUNT } else { MAX_SLOT_COUNT };
+    let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(max_count).collect();
     if names.is_empty() {
         return Ok(false);
     }
@@ -172,13 +176,18 @@ fn select_authored(
 
 /// Whether `id` has due slots on `board`, which are equal in `earlier` and `boards` except for their tallies.
 fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, id): &SlotName) -> bool {
-    let [before, after] = [earlier, boards].map(|boards| {
+    let list_due_slots = |boards: &'a BoardMap| {
         let slots = boards.get(board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
         let due = slots.filter(|slot| slot.is_due());
         Vec::from_iter(
             due.map(|slot| (SlotData { tallies: Tallies::default(), ..slot.parse() }, slot.tallies())),
         )
-    });
+    };
+    let after = list_due_slots(boards);
+    if after.is_empty() {
+        return false;
+    }
+    let before = list_due_slots(earlier);
     // With equal tallies, the entry has skipped the slot in favor of another with its key.
     before != after && before.iter().map(|(slot, _)| slot).eq(after.iter().map(|(slot, _)| slot))
 }

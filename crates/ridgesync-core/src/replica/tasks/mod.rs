@@ -65,6 +65,7 @@ enum Task {
     ExtendVisibleCut,
     ListEarlierTransactions,
     RepairDueSlots,
+    EndFullMerge,
     RestoreSlots,
     CheckReleasedMoves,
     LeaveKeptBoards,
@@ -74,7 +75,7 @@ enum Task {
 }
 
 /// Each call of [`Tasks::advance`] ends with the first task that has work, so a task runs only while those above it have none.
-const ADVANCE_ORDER: [Task; 13] = [
+const ADVANCE_ORDER: [Task; 14] = [
     // Write-offs decide which entries count as empty, so they precede all that shows entries.
     Task::ApplyWriteOffs,
     // A transfer or a snapshot fits only certain cuts, so these three precede the growth of the cut. Joins wait for some of the
@@ -87,6 +88,8 @@ const ADVANCE_ORDER: [Task; 13] = [
     Task::ListEarlierTransactions,
     // Repairs from the boards precede those that search the log for what is still incomplete.
     Task::RepairDueSlots,
+    // The tasks above have repaired one part of a long upload, and those below wait for its last.
+    Task::EndFullMerge,
     Task::RestoreSlots,
     Task::CheckReleasedMoves,
     // Leaves and expiry remove what repairs read.
@@ -104,6 +107,8 @@ pub struct Tasks {
     pub repair: ImmediateRepair,
     /// Runs only before a commit.
     pub future_stamps: FutureStamps,
+    /// See [`Replica::is_flush_due`](super::Replica::is_flush_due).
+    pub is_flush_due: bool,
     transfer: TransferApplication,
     extension: CutExtension,
     restoration: SlotRestoration,
@@ -125,6 +130,7 @@ impl Tasks {
 
     pub fn record_flush(&mut self) {
         self.repair.record_flush();
+        self.is_flush_due = false;
     }
 
     /// Runs one step of the first task in [`ADVANCE_ORDER`] that has work. Returns whether there may be more.
@@ -197,6 +203,7 @@ impl Tasks {
         Self {
             repair,
             future_stamps: FutureStamps::default(),
+            is_flush_due: false,
             transfer: TransferApplication::default(),
             extension: CutExtension::default(),
             restoration: SlotRestoration::default(),
@@ -224,6 +231,11 @@ impl Tasks {
             Task::ExtendVisibleCut => self.extension.run_step(staging, repair, now),
             Task::ListEarlierTransactions => list_earlier_transactions(staging),
             Task::RepairDueSlots => repair_slots(staging, repair, now),
+            Task::EndFullMerge => {
+                let has_ended = self.extension.end_full_merge(staging);
+                self.is_flush_due |= has_ended;
+                Ok(has_ended)
+            }
             Task::RestoreSlots => self.restoration.run_step(staging, repair, &mut self.move_check, now),
             Task::CheckReleasedMoves => self.move_check.run_step(staging, repair, now),
             Task::LeaveKeptBoards => leave_kept_boards(staging, repair),

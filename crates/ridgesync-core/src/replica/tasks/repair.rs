@@ -3,8 +3,10 @@
 
 use super::births::BirthAssignment;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{Slot, TaskIndex, add_wall_time, build_repair, collect_slices};
-use crate::replica::log::append_entry;
+use crate::items::{
+    Slot, TaskIndex, TaskRepair, add_wall_time, build_task_repairs, collect_slices, join_repairs,
+};
+use crate::replica::log::{Slices, append_entries, append_entry};
 use crate::replica::staging::Staging;
 use crate::state::State;
 use crate::store::{Store, StoreError};
@@ -87,9 +89,8 @@ impl ImmediateRepair {
             if !inconsistencies.is_empty() {
                 staging.downloads.record_repair();
             }
-            for operations in inconsistencies.divide_operations(MAX_REPAIR_LENGTH) {
-                append_repair(staging, collect_slices(operations), operations.len())?;
-            }
+            let runs = inconsistencies.divide_operations(MAX_REPAIR_LENGTH);
+            append_repairs(staging, runs.map(|operations| (collect_slices(operations), operations.len())))?;
             self.write_repairs(staging, &inconsistencies.slots)?;
         }
         Ok(())
@@ -101,33 +102,20 @@ impl ImmediateRepair {
         staging: &mut Staging<impl Store>,
         slots: &[(BoardId, Slot)],
     ) -> Result<(), StoreError> {
-        let (mut remaining, mut slots) = (slots.iter(), Vec::new());
-        loop {
-            let is_unrepaired = |(board, slot): &&(BoardId, Slot)| {
-                !slot.is_due()
-                    || staging.state.boards()[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
-            };
-            slots.retain(is_unrepaired);
-            slots.extend(remaining.by_ref().filter(is_unrepaired).take(MAX_SLOT_COUNT - slots.len()));
-            let mut count = slots.len();
-            if count == 0 {
-                return Ok(());
-            }
-            let slices = loop {
-                let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
-                let slices = build_repair(staging.state.boards(), &self.task_index, keys);
-                match slices.iter().map(|(_, slice)| slice.len()).sum() {
-                    ..=MAX_REPAIR_LENGTH => break slices,
-                    _ if count > 1 => count /= 2,
-                    // No peer would accept the entry, and every later one would wait for it.
-                    length => break if length > MAX_SLICES_LENGTH { Vec::new() } else { slices },
-                }
-            };
-            slots.drain(..count);
-            if !slices.is_empty() {
-                append_repair(staging, slices, count)?;
-            }
-        }
+        let boards = staging.state.boards();
+        let is_unrepaired = |(board, slot): &&(BoardId, Slot)| {
+            !slot.is_due() || boards[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
+        };
+        let keys = slots.iter().filter(is_unrepaired).map(|(board, slot)| (*board, slot.key()));
+        let mut repairs = build_task_repairs(boards, &self.task_index, keys);
+        // No peer would accept a longer entry, and every later one would wait for it.
+        repairs.retain(|repair| (1..=MAX_SLICES_LENGTH).contains(&repair.count_bytes()));
+        let entries =
+            Vec::from_iter(divide_repairs(&mut repairs).map(|repairs| {
+                (join_repairs(repairs), repairs.iter().map(|repair| repair.slot_count).sum())
+            }));
+        drop(repairs);
+        append_repairs(staging, entries)
     }
 
     pub fn append_restoration(
@@ -153,18 +141,37 @@ impl ImmediateRepair {
     }
 }
 
-/// Appends an entry with `slices`, which repair `slot_count` slots.
-fn append_repair(
+/// Divides `repairs` into runs that each fit an entry.
+fn divide_repairs<'r, 'a>(
+    repairs: &'r mut [TaskRepair<'a>],
+) -> impl Iterator<Item = &'r mut [TaskRepair<'a>]> {
+    let (mut length, mut slot_count) = (0, 0);
+    repairs.chunk_by_mut(move |left, right| {
+        (length, slot_count) = (length + left.count_bytes(), slot_count + left.slot_count);
+        let fits = length + right.count_bytes() <= MAX_REPAIR_LENGTH
+            && slot_count + right.slot_count <= MAX_SLOT_COUNT;
+        if !fits {
+            (length, slot_count) = (0, 0);
+        }
+        fits
+    })
+}
+
+/// Appends an entry for each of `repairs`: its slices, and the number of slots that those repair.
+fn append_repairs(
     staging: &mut Staging<impl Store>,
-    mut slices: Vec<(BoardId, Vec<u8>)>,
-    slot_count: usize,
+    repairs: impl IntoIterator<Item = (Slices, usize)>,
 ) -> Result<(), StoreError> {
-    staging.state.count_repairs(slot_count);
-    // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
-    let stamp = staging.state.issue_successor();
-    add_wall_time(&mut slices, stamp, staging.state.freshness().wall_s().unwrap_or(u64::MAX));
-    staging.invalidations.mark_inconsistencies();
-    append_entry(staging, stamp, None, &slices).map(drop)
+    let mut entries = Vec::new();
+    for (mut slices, slot_count) in repairs {
+        staging.state.count_repairs(slot_count);
+        // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
+        let stamp = staging.state.issue_successor();
+        add_wall_time(&mut slices, stamp, staging.state.freshness().wall_s().unwrap_or(u64::MAX));
+        staging.invalidations.mark_inconsistencies();
+        entries.push((stamp, slices));
+    }
+    append_entries(staging, &entries)
 }
 
 /// The index for the flushed `state`. Each flush repairs the inconsistent tasks, unless it is a gateway's or that of an

@@ -12,6 +12,12 @@ use crate::{Cut, Dot, DotSet, Time};
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
 
+/// An archive repairs and flushes after this many bytes for each device whose entries wait. A local commit waits for one such merge.
+const MERGE_LENGTH_PER_DEVICE: usize = 256 << 10;
+
+/// The most bytes of a merge that one call walks.
+const MAX_ARCHIVE_WALK_LENGTH: usize = 2 << 20;
+
 /// The frontier: what is known about the entries above the visible cut.
 #[derive(Debug, Default)]
 pub struct CutExtension {
@@ -24,6 +30,8 @@ pub struct CutExtension {
     blocking_dots: Vec<Dot>,
     /// The entries up to a known cut, while they are prepared over several calls.
     loaded_step: Option<Box<LoadedStep>>,
+    /// On an archive, the bytes that it may still walk before it repairs them. `None` before the first of them.
+    free_merge_length: Option<usize>,
 }
 
 impl CutExtension {
@@ -35,7 +43,7 @@ impl CutExtension {
         repair: &mut ImmediateRepair,
         now: Time,
     ) -> Result<bool, StoreError> {
-        if staging.downloads.delays_steps(now) {
+        if staging.downloads.delays_steps(now) || self.is_merge_full(staging) {
             return Ok(false);
         }
         // A repair would copy the keys and values of written-off entries, so such a step waits for the rebase.
@@ -45,6 +53,7 @@ impl CutExtension {
             let has_worked = self.extend_visible_cut(staging, repair, now)?;
             if !has_worked {
                 staging.downloads.record_catch_up();
+                self.free_merge_length = None;
             }
             return Ok(has_worked);
         }
@@ -59,6 +68,20 @@ impl CutExtension {
         repair.update_index(&staging.state);
         staging.downloads.record_undone_step();
         Ok(false)
+    }
+
+    /// Lets the cut grow again if it has waited for the repairs of a full merge, and returns whether it has.
+    pub fn end_full_merge(&mut self, staging: &Staging<impl Store>) -> bool {
+        let is_full = self.is_merge_full(staging);
+        self.free_merge_length.take_if(|_| is_full).is_some()
+    }
+
+    /// An archive repairs a long upload in parts, called merges. It does not while repairs or archived entries wait, since
+    /// it would repeat the work of another device.
+    fn is_merge_full(&self, Staging { state, downloads, .. }: &Staging<impl Store>) -> bool {
+        self.free_merge_length == Some(0)
+            && !downloads.has_waiting_repairs(state.visible())
+            && state.whole().intersection(state.archived()).is_subset(state.visible())
     }
 
     /// Whether a known cut can still become visible.
@@ -91,7 +114,7 @@ impl CutExtension {
             Some(cut) => previous.join(cut),
             None => {
                 let released = staging.downloads.select_released(state.whole(), now);
-                self.walker.walk(&staging.store, &previous, &released, WALK_LIMIT)?
+                self.walk_entries(state, &staging.store, (&previous, &released))?
             }
         };
         let added = match state.role().is_archive() {
@@ -130,6 +153,24 @@ impl CutExtension {
             staging.record(VisibilityEvent::Advanced(added, loaded_step))?;
         }
         Ok(has_worked)
+    }
+
+    /// Returns `cut` with one step of the entries `whole`.
+    fn walk_entries(
+        &mut self,
+        state: &State,
+        store: &impl Store,
+        (cut, whole): (&Cut, &DotSet),
+    ) -> Result<Cut, StoreError> {
+        if !state.role().is_archive() {
+            return self.walker.walk(store, cut, whole, WALK_LIMIT);
+        }
+        // The uploads of many devices have conflicts on the same tasks, which one merge repairs once.
+        let merge_length = MERGE_LENGTH_PER_DEVICE * whole.difference(cut).count_devices();
+        let max_length = merge_length.min(MAX_ARCHIVE_WALK_LENGTH);
+        let (reached, length) = self.walker.walk_with_length(store, (cut, whole), WALK_LIMIT, max_length)?;
+        self.free_merge_length = Some(self.free_merge_length.unwrap_or(merge_length).saturating_sub(length));
+        Ok(reached)
     }
 
     /// The first known cut that adds to the cut `from`, and only entries that the active boards can show.

@@ -3,11 +3,11 @@
 //! Until another device stores it, such an entry must be sent whole, with all earlier ones. So a long response starts
 //! with a share of them, unless another archive stores them.
 
-use crate::items::parse_slice;
+use crate::items::is_repair;
 use crate::session::channel::Inputs;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{Dot, DotSet, EntryRef, ProtocolPath};
+use crate::{Dot, DotSet, ProtocolPath};
 
 /// A response's share of a backlog: about 6 kB, and three times what the average upload causes.
 pub const SHARE_COUNT: usize = 8;
@@ -92,9 +92,4 @@ fn limit_share(store: &dyn StoreReader, dots: impl Iterator<Item = Dot>) -> Resu
         share.push(dot);
     }
     Ok(share.into_iter().collect())
-}
-
-fn is_repair(entry: EntryRef<'_>) -> bool {
-    let mut operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
-    operations.next().is_some_and(|operation| operation.effect.is_maintenance())
 }

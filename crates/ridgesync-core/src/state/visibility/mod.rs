@@ -25,7 +25,7 @@ use super::invariants::check_subset;
 use super::{BoardSource, Defect, SavedBoard, State, StateImage};
 use crate::items::{BoardMap, BoardState, Relabeling, SlotEviction};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Cut, Dot, DotSet, EntryRef, Scope};
+use crate::{BoardId, BoardSet, Change, Cut, Dot, DotRange, DotSet, EntryRef, Scope};
 
 /// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
 pub(super) const MAX_BOARD_HEAD_COUNT: usize = 128;
@@ -96,6 +96,8 @@ pub(crate) enum VisibilityEvent {
     TransactionsListed(DotSet),
     /// An archive whose log has gaps computes its boards without the void copies and the lost versions.
     ReplayedWithGaps,
+    /// Like `Committed`, for consecutive entries.
+    CommittedRange(DotRange),
 }
 
 impl VisibilityEvent {
@@ -106,13 +108,10 @@ impl VisibilityEvent {
     ) -> Result<Option<Change>, StoreError> {
         let visibility = &mut state.visibility;
         match self {
-            Self::Committed(dot) => {
-                visibility.dependencies = DotSet::from_prefixes([dot]);
-                let added = state.store_commit(dot);
-                return state.apply_entries(&added, store);
-            }
+            Self::Committed(dot) => return state.apply_commits(dot.into(), store),
+            Self::CommittedRange(range) => return state.apply_commits(range, store),
             Self::CommittedDetached(dot) => {
-                let added = state.store_commit(dot);
+                let added = state.store_commits(dot.into());
                 return state.detach_commit(&added, store);
             }
             Self::Advanced(added, step) => return state.advance_visible_cut(&added, step, store),
@@ -298,9 +297,19 @@ impl State {
         !replacements.is_empty()
     }
 
-    fn store_commit(&mut self, dot: Dot) -> DotSet {
-        self.custody.mark_unforwarded(dot);
-        let added = DotSet::from_iter([dot]);
+    fn apply_commits(
+        &mut self,
+        range: DotRange,
+        store: &dyn StoreReader,
+    ) -> Result<Option<Change>, StoreError> {
+        self.visibility.dependencies = DotSet::from_prefixes([range.last_dot()]);
+        let added = self.store_commits(range);
+        self.apply_entries(&added, store)
+    }
+
+    fn store_commits(&mut self, range: DotRange) -> DotSet {
+        let added = DotSet::from_iter([range]);
+        added.iter().for_each(|dot| self.custody.mark_unforwarded(dot));
         self.log.insert_whole(&added);
         added
     }

@@ -31,7 +31,13 @@ const VERIFIED_PART_LENGTH: usize = 64 << 10;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum MirrorRecord<'a> {
     /// A whole entry that this device wrote, or that a rebuild has kept of a damaged store which it had to delete.
-    Entry { dot: Dot, stamp: Stamp, body: &'a [u8] },
+    Entry {
+        dot: Dot,
+        stamp: Stamp,
+        /// It has the same encoding without the attribute, which is then written byte by byte.
+        #[serde(with = "serde_bytes")]
+        body: &'a [u8],
+    },
     /// A row of the table of request ids.
     Request { key: &'a [u8], value: &'a [u8] },
     /// Up to release 0.4: a board entered the replica set. `name` is given if this device created it.

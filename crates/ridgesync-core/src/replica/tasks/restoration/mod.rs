@@ -20,11 +20,11 @@ use super::lost_moves::MoveCheck;
 use super::repair::ImmediateRepair;
 use crate::causality::select_outside_past;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, build_import_repair,
+    Birth, BoardMap, ItemKey, LogExtent, LoggedOperation, Restoration, Slot, build_import_repair,
     build_orphan_repair, build_provisional_restoration, build_restoration, build_undeletion,
-    build_value_restoration, can_identify_orphan, find_overruled_delete, has_substituted_copy, is_orphan,
-    may_have_unmarked_substitute, may_show_ignored_import, needs_restoration, parse_slice,
-    visit_changed_slots,
+    build_value_restoration, can_identify_orphan, filter_map_changed_slots, find_overruled_delete,
+    has_substituted_copy, is_orphan, may_have_unmarked_substitute, may_show_ignored_import,
+    needs_restoration, parse_slice,
 };
 use crate::replica::staging::Staging;
 use crate::state::State;
@@ -63,6 +63,14 @@ pub struct SlotRestoration {
     redirections: RedirectionSearch,
     /// Only tablets have it.
     foreign_translations: ForeignTranslationSearch,
+}
+
+/// What the examination of one slot has found.
+#[derive(Default, PartialEq)]
+struct SlotFinding {
+    needs_log: bool,
+    is_orphan: bool,
+    has_undecided_move: bool,
 }
 
 /// One pass over the log.
@@ -153,44 +161,17 @@ impl SlotRestoration {
     ) -> Result<bool, StoreError> {
         let boards = staging.state.boards().clone();
         let earlier = std::mem::replace(&mut self.examined_boards, boards.clone());
-        let (mut orphans, mut has_undecided_move) = (Vec::new(), false);
-        visit_changed_slots(&boards, &earlier, |board, slot| {
-            let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
-            // The empty id is that of the board's properties.
-            if slot.id_bytes().is_empty() && !list_reopened_items(&staging.state, board).is_empty() {
-                return self.queued.push(get_slot_key());
-            }
-            // An archive that cannot translate still restores expired values.
-            if slot.is_provisional(board) {
-                let needs_values = staging.state.role().is_archive() && slot.is_pending();
-                return self.queued.extend(needs_values.then(get_slot_key));
-            }
-            let has_write_offs = may_lack_operations(&staging.state, (board, slot.key()));
-            let is_orphan = (staging.state.role().is_archive()
-                || (has_write_offs && can_identify_orphan(&boards, slot)))
-                && is_orphan(&boards, (board, slot), has_write_offs);
-            let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
-            has_undecided_move |= !earlier.is_empty() && slot.has_new_undecided_move(board, get_earlier_slot);
-            let needs_log = if staging.state.role().is_archive() {
-                needs_restoration(&boards, board, slot)
-                    || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
-                    || (has_write_offs && may_have_unmarked_substitute(slot, get_earlier_slot()))
-            } else {
-                has_write_offs
-                    && (needs_restoration(&boards, board, slot)
-                        || (!earlier.is_empty() && has_substituted_copy(&boards, board, slot)))
-            };
-            if needs_log
-                || may_show_ignored_import((board, slot), get_earlier_slot)
-                || (has_write_offs
-                    && find_overruled_delete_stamp(&staging.state, (board, slot.key())).is_some())
-            {
-                self.queued.push(get_slot_key());
-            }
-            if is_orphan {
-                orphans.push((!slot.is_located(), get_slot_key()));
-            }
+        let (state, mut orphans, mut has_undecided_move) = (&staging.state, Vec::new(), false);
+        let findings = filter_map_changed_slots(&boards, &earlier, |board, slot| {
+            let finding = examine_slot(state, &earlier, (board, slot));
+            (finding != SlotFinding::default())
+                .then(|| (finding, slot.is_located(), (slot.id_bytes().to_vec(), slot.key().birth, board)))
         });
+        for (finding, is_located, slot_key) in findings {
+            has_undecided_move |= finding.has_undecided_move;
+            orphans.extend(finding.is_orphan.then(|| (!is_located, slot_key.clone())));
+            self.queued.extend(finding.needs_log.then_some(slot_key));
+        }
         if has_undecided_move {
             move_check.schedule(staging)?;
         }
@@ -343,6 +324,32 @@ impl SlotRestoration {
         slots.dedup();
         let operations = slots.iter().map(|(id, ..)| (id.clone(), Vec::new())).collect();
         Some(LogSearch { slots, operations, ..LogSearch::default() })
+    }
+}
+
+/// What `slot` on `board` needs, which has changed since the boards were `earlier`.
+fn examine_slot(state: &State, earlier: &BoardMap, (board, slot): (BoardId, &Slot)) -> SlotFinding {
+    let (boards, is_archive) = (state.boards(), state.role().is_archive());
+    // The empty id is that of the board's properties.
+    if slot.id_bytes().is_empty() && !list_reopened_items(state, board).is_empty() {
+        return SlotFinding { needs_log: true, ..SlotFinding::default() };
+    }
+    // An archive that cannot translate still restores expired values.
+    if slot.is_provisional(board) {
+        return SlotFinding { needs_log: is_archive && slot.is_pending(), ..SlotFinding::default() };
+    }
+    let has_write_offs = may_lack_operations(state, (board, slot.key()));
+    let get_earlier_slot = || earlier.get(&board)?.get_slot_by_key(slot.key());
+    let lacks_values = ((is_archive || has_write_offs) && needs_restoration(boards, board, slot))
+        || (has_write_offs && !earlier.is_empty() && has_substituted_copy(boards, board, slot))
+        || (has_write_offs && is_archive && may_have_unmarked_substitute(slot, get_earlier_slot()));
+    SlotFinding {
+        needs_log: lacks_values
+            || may_show_ignored_import((board, slot), get_earlier_slot)
+            || (has_write_offs && find_overruled_delete_stamp(state, (board, slot.key())).is_some()),
+        is_orphan: (is_archive || (has_write_offs && can_identify_orphan(boards, slot)))
+            && is_orphan(boards, (board, slot), has_write_offs),
+        has_undecided_move: !earlier.is_empty() && slot.has_new_undecided_move(board, get_earlier_slot),
     }
 }
 
