@@ -1,6 +1,6 @@
-"""Expected: one damaged file hides no acknowledged commit (S12, G5). Open: an archive has no second copy of the entries
-that it receives. After the loss of its database it holds back its own commits that follow one, until a meeting returns
-that. In the control the archive has written the earlier draw itself.
+"""Expected: one damaged file hides no acknowledged commit (S12, G5). In 0.6.0 an archive has no second copy of the
+entries that it receives. After the loss of its database it holds back its own commits that follow one, until a
+meeting returns that. In the control the archive has written the earlier draw itself.
 """
 
 import signal

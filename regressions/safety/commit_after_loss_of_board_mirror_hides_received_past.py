@@ -1,4 +1,4 @@
-"""Expected: a device shows a commit only with all that it follows on that board (G1, B4). Open: a tablet has lost both
+"""Expected: a device shows a commit only with all that it follows on that board (G1, B4). Once: a tablet has lost both
 its database and its board mirror. It does not know that the missing past of its commit on another board includes a
 draw on a board that it created, and shows its next commit there without that draw. The control keeps the board mirror.
 """

@@ -43,7 +43,6 @@ enum DatabaseLoss {
 struct Template {
     root: PathBuf,
     boards: [BoardId; 2],
-    is_archive: bool,
     _fleet: Fleet,
 }
 
@@ -72,12 +71,7 @@ impl Template {
         };
         connect_client(&archive.process).commit(&boards.map(create), None).unwrap();
         tablet.join_boards(archive, &["first", "second"]);
-        let template = Self {
-            root: node.data_directory.parent().unwrap().to_owned(),
-            boards,
-            is_archive,
-            _fleet: fleet,
-        };
+        let template = Self { root: node.data_directory.parent().unwrap().to_owned(), boards, _fleet: fleet };
         template.commit_transaction(&node_client, UNSENT_INDEX).unwrap();
         template.commit_transaction(&peer_client, PEER_INDEX).unwrap();
         [node, peer].into_iter().for_each(|device| device.process.stop().unwrap());
@@ -155,28 +149,15 @@ impl Template {
             remove_database(&node.data_directory);
         }
         let log = fs::read_to_string(log_path)?;
-        self.check_restart(&node, &peer, &outcomes, loss)
+        self.check_restart(&node, &peer, &outcomes)
             .with_context(|| format!("{loss:?}, {fault:?} at {call_number}:\n{log}"))?;
         Ok(fs::metadata(count_path)?.len())
     }
 
-    fn check_restart(
-        &self,
-        command: &NodeCommand,
-        peer: &NodeProcess,
-        outcomes: &Outcomes,
-        loss: DatabaseLoss,
-    ) -> Result<()> {
+    fn check_restart(&self, command: &NodeCommand, peer: &NodeProcess, outcomes: &Outcomes) -> Result<()> {
         let node = command.start()?;
         let (client, Outcomes { acknowledged, refused }) = (connect_client(&node), outcomes);
-        let mut shown = self.read_transactions(&client)?;
-        // An archive has no second copy of received entries, so it holds back the commits that follow a lost one.
-        if self.is_archive && loss == DatabaseLoss::After && shown & 1 << PEER_INDEX == 0 {
-            let independent = acknowledged & (1 << UNSENT_INDEX | 1 << WORKLOAD_INDEXES[0]);
-            ensure!(shown & independent == independent, "shown {shown:#b}, acknowledged {acknowledged:#b}");
-            client.sync(&peer.listen_address().to_string(), true)?;
-            shown = self.read_transactions(&client)?;
-        }
+        let shown = self.read_transactions(&client)?;
         ensure!(
             shown & acknowledged == *acknowledged && shown & refused == 0,
             "shown {shown:#b}, acknowledged {acknowledged:#b}, refused {refused:#b}"

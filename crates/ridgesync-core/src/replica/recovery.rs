@@ -42,6 +42,7 @@ impl<S: Store> Replica<S> {
             if staging.state.role().is_archive() {
                 return recover_contacts(staging, copy);
             }
+            staging.record(VisibilityEvent::ForeignWritesRecovered(copy.foreign_written_boards.clone()))?;
             if !join.is_empty() {
                 drop_gateway_boards(staging)?;
                 staging.record(ReplicaSetEvent::Changed { join, leave: BoardSet::default() })?;

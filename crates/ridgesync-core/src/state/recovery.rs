@@ -50,6 +50,8 @@ pub enum RecoveryRecord {
     Meeting(DeviceId, (u64, bool)),
     /// The latest report of a device that an archive has.
     Report(Box<MirroredReport>),
+    /// A board that this tablet has created may have shown a write of another device.
+    ForeignWrite(BoardId),
 }
 
 /// The content of a [`RecoveryRecord::Closing`].
@@ -74,6 +76,7 @@ pub struct RecoveryState {
     pub(crate) hidden: BoardSet,
     pub(crate) retained: BoardSet,
     pub(crate) absent: BoardSet,
+    pub(crate) foreign_written_boards: BoardSet,
     pub(crate) pinned_dots: DotSet,
     pub(crate) alerts: AlertLog,
     /// A board without a record is missing, and one whose record has the default is not.
@@ -98,7 +101,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
     fn from_iter<I: IntoIterator<Item = RecoveryRecord>>(records: I) -> Self {
         let (mut notices, mut names) = (OrdMap::new(), OrdMap::<BoardId, Arc<str>>::new());
         let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let mut alerts = AlertLog::default();
+        let (mut alerts, mut foreign_written_boards) = (AlertLog::default(), Vec::new());
         let (mut closings, mut meetings, mut reports) = (OrdMap::new(), OrdMap::new(), OrdMap::new());
         for record in records {
             match record {
@@ -108,6 +111,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
                     new_boards.extend(is_new.then_some(board));
                 }
                 RecoveryRecord::Membership(board, membership) => drop(memberships.insert(board, membership)),
+                RecoveryRecord::ForeignWrite(board) => foreign_written_boards.push(board),
                 RecoveryRecord::Pinned(range) => pinned.push(range),
                 RecoveryRecord::Alerts(mirrored) => alerts.insert_mirrored(mirrored),
                 RecoveryRecord::Closing(board, closing) => drop(closings.insert(board, closing.0)),
@@ -127,6 +131,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
             hidden: select_boards(Membership::Hidden),
             retained: select_boards(Membership::Retained),
             absent: select_boards(Membership::Absent),
+            foreign_written_boards: foreign_written_boards.into_iter().collect(),
             pinned_dots: pinned.into_iter().collect(),
             alerts,
             closings,
@@ -142,6 +147,7 @@ impl State {
             notices: self.notices.all().clone(),
             names: self.directory.names().clone(),
             directory: self.directory.boards().clone(),
+            foreign_written_boards: self.visibility.foreign_written_boards().clone(),
             pinned_dots: self.custody.pinned_dots().clone(),
             alerts: self.alerts.clone(),
             ..RecoveryState::default()
@@ -174,6 +180,7 @@ impl State {
             && [self.active(), self.joining(), self.hidden()]
                 == [previous.active(), previous.joining(), previous.hidden()]
             && self.replica_set.closings().get_all().ptr_eq(previous.replica_set.closings().get_all())
+            && self.visibility.foreign_written_boards() == previous.visibility.foreign_written_boards()
             && self.custody.pinned_dots() == previous.custody.pinned_dots();
         if is_unchanged {
             let contacts =
@@ -203,6 +210,8 @@ impl State {
         ] {
             records.extend(boards.iter().map(|board| RecoveryRecord::Membership(board, membership)));
         }
+        let foreign_written = state.foreign_written_boards.difference(&copy.foreign_written_boards);
+        records.extend(foreign_written.iter().map(RecoveryRecord::ForeignWrite));
         records.extend(state.pinned_dots.difference(&copy.pinned_dots).ranges().map(RecoveryRecord::Pinned));
         records.extend(self.list_alert_records(&copy.alerts));
         for (board, closing) in list_changed_values(&copy.closings, &state.closings) {

@@ -48,7 +48,12 @@ impl UpgradeEvent {
                 RepairEvent::MoveCheckScheduled(Some(MoveCheckScope::AllTasks)).apply(state);
                 state.persistence.record_upgrade(6);
             }
-            Self::ToFormat7 => state.persistence.record_upgrade(STORE_FORMAT_VERSION),
+            Self::ToFormat7 => {
+                // An earlier release did not record who has written on a board.
+                let shared = state.directory.boards().difference(state.directory.unshared_boards());
+                state.mark_foreign_written(shared.iter());
+                state.persistence.record_upgrade(STORE_FORMAT_VERSION);
+            }
             Self::RepairedCutLearned(cut) => state.remote.insert_repaired_cut(cut),
             Self::BoardLabeled(board, label) => state.directory.apply_released_label(board, label),
             Self::LeavingChanged(boards, is_leaving) => {

@@ -1,6 +1,9 @@
 //! Executions in which tablets lose their state, and continue from their board mirrors and their whole entries.
 
+use std::collections::BTreeSet;
+
 use rand::Rng;
+use ridgesync_core::items::BoardState;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{Delivery, MemoryStore, RecoveryState, Replica, View};
 
@@ -55,10 +58,20 @@ impl Execution {
         replica.ingest(Delivery::Recovered(entries), now).unwrap();
         [None, Some(&copy)].into_iter().try_for_each(|copy| replica.finish_recovery(copy, now)).unwrap();
         replica.flush().unwrap();
-        // A recovery repairs the due slots.
-        let has_due_slot = view.boards().values().any(|slots| slots.due_items().next().is_some());
-        for &board in self.boards.iter().filter(|board| view.get_board(**board).is_ok() && !has_due_slot) {
-            assert_eq!(replica.view().get_board(board).unwrap(), view.get_board(board).unwrap());
+        // A recovery repairs the due slots, which changes each slot with one of their ids.
+        let due_ids = BTreeSet::from_iter(view.boards().values().flat_map(|slots| slots.due_items()));
+        let list_other_slots = |slots: &BoardState| {
+            let slots = slots.slots().filter(|slot| !due_ids.contains(slot.id()));
+            Vec::from_iter(slots.map(|slot| slot.as_bytes().to_vec()))
+        };
+        let rebuilt = replica.view();
+        for &board in &self.boards {
+            let Ok(expected) = view.get_board(board) else { continue };
+            let actual = rebuilt.get_board(board).unwrap();
+            assert_eq!(list_other_slots(actual), list_other_slots(expected), "board {board}");
+            if !actual.slots().any(|slot| due_ids.contains(slot.id())) {
+                assert_eq!(actual, expected);
+            }
         }
         self.network.restart(index, replica.into_store());
     }

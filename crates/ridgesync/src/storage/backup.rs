@@ -11,6 +11,7 @@ use std::path::Path;
 use ridgesync_core::store::StoreError;
 use serde::Serialize;
 
+use super::failures::SUSPECTED_DAMAGE_FILE_NAME;
 use super::store::{DatabaseSnapshot, DirectoryLock, MIRROR_FILE_NAME, STORE_DIRECTORY_NAME};
 use crate::files::{
     check_empty_directory, create_private_directory, is_temporary_file, open_private_file, replace_file,
@@ -20,16 +21,18 @@ use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::{DeviceInfo, DiskStore, Error, Result, attachments, read_device_info};
 
 /// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
-const OMITTED_PREFIXES: [&str; 9] = [
+const OMITTED_PREFIXES: [&str; 11] = [
     "api-address",
     "board-mirror",
     "history-index",
     "identity.pem.copy",
     "lineage",
     "lock",
+    super::log_mirror::DIRECTORY_NAME,
     "lost+found",
     "quarantine",
     "salvage",
+    SUSPECTED_DAMAGE_FILE_NAME,
 ];
 
 /// Prefixes of the names whose acknowledged transactions the database has yet to get.
@@ -195,18 +198,22 @@ fn verify_store(lock: &DirectoryLock, info: &DeviceInfo) -> Result<()> {
         return Err(StoreError::Damaged(reason.into()).into());
     }
     store.check_integrity()?;
-    store.check_entries()?;
+    if let Some(&range) = store.list_damaged_entries()?.first() {
+        return Err(StoreError::DamagedEntries(range).into());
+    }
     drop(store);
     // Only a running node needs that space.
     let _ = fs::remove_file(lock.path.join(STORE_DIRECTORY_NAME).join("reserve"));
     Ok(())
 }
 
+/// After damage, also asks the node of `source` to look for it. The node may never read that data by itself.
 fn describe_failure(error: Error, source: &Path, target: &Path) -> Error {
     let action = format!("copy the store of {} to {}", source.display(), target.display());
     let cause = match error {
         Error::Store(StoreError::Full) => ErrorKind::StorageFull.into(),
         Error::Store(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_))) => {
+            let _ = open_private_file(&source.join(SUSPECTED_DAMAGE_FILE_NAME));
             io::Error::other(format!("{error}. Keep the earlier backups"))
         }
         error => io::Error::other(error.to_string()),

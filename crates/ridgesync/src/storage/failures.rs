@@ -12,6 +12,9 @@ use crate::storage::store::read_mirror_for_recovery;
 /// The database is scanned for bad sectors at this many failed reads, and at each doubling.
 const MIN_SCAN_FAILURE_COUNT: u64 = 2;
 
+/// An empty file that a backup leaves in the data directory if its copy of the store is damaged.
+pub(super) const SUSPECTED_DAMAGE_FILE_NAME: &str = "suspected-damage";
+
 /// What is known of the present store's faults.
 #[derive(Default)]
 pub(super) struct Failures {
@@ -152,6 +155,18 @@ impl Storage {
             self.flush()?;
         }
         self.store().release_reserve()
+    }
+
+    /// Reads the whole store if a backup has found damage, and reports what it finds.
+    pub(super) fn verify_suspected_store(&mut self) -> Result<(), StoreError> {
+        if std::fs::remove_file(self.lock.path.join(SUSPECTED_DAMAGE_FILE_NAME)).is_ok() {
+            self.store().reader().release_memory();
+            self.store().check_integrity()?;
+            for range in self.store().list_damaged_entries()? {
+                self.report_error(StoreError::DamagedEntries(range), self.generation);
+            }
+        }
+        Ok(())
     }
 
     /// The writer can go on with a removed database, but no reader and no later start can open it.

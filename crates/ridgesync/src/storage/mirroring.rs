@@ -6,6 +6,7 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
 
 use super::board_mirror::BoardMirror;
+use super::log_mirror::LogMirror;
 use crate::DiskStore;
 use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror};
 
@@ -106,7 +107,7 @@ pub(super) fn trim_mirror(
     store: &DiskStore,
     view: &View,
     archived: &DotSet,
-    board_mirror: &mut BoardMirror,
+    (board_mirror, log_mirror): (&mut BoardMirror, &mut LogMirror),
 ) -> Result<(), StoreError> {
     if store.borrow_mirror().appended_length <= TRIM_LENGTH
         || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
@@ -120,6 +121,9 @@ pub(super) fn trim_mirror(
         |record| matches!(record, MirrorRecord::Entry { dot, .. } if dot.writer.device() != store.device);
     if store.is_in_memory() && decode_mirror(&bytes).any(is_foreign) {
         return Ok(());
+    }
+    if view.is_archive() {
+        log_mirror.sync_entries(&view.whole_dots().select_device(store.device), store)?;
     }
     // Decoding skips the partial record at the start.
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));

@@ -4,6 +4,7 @@ mod backup;
 mod board_mirror;
 mod disk_space;
 mod failures;
+mod log_mirror;
 mod loss_marker;
 mod mirroring;
 mod recovery;
@@ -21,6 +22,7 @@ use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Notice, Replica, Replic
 pub use self::backup::{BackupReport, create_backup};
 use self::board_mirror::{BoardMirror, read_mirrored_entries};
 use self::failures::Failures;
+use self::log_mirror::LogMirror;
 use self::loss_marker::LossMarker;
 use self::mirroring::{complete_mirror, confirm_mirror};
 use self::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
@@ -55,6 +57,8 @@ pub(crate) struct Storage {
     /// The own entries that peers have reported as archived in this run, whether or not the store has recorded that.
     archived_own_dots: DotSet,
     board_mirror: BoardMirror,
+    /// Only an archive writes it.
+    log_mirror: LogMirror,
     loss_marker: LossMarker,
     pending_salvage: PendingSalvage,
     unsaved_peer_names: Vec<(DeviceId, String)>,
@@ -93,6 +97,7 @@ impl Storage {
             board_mirror,
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
+            log_mirror: LogMirror::new(&lock.path),
             loss_marker: LossMarker::open(&replica),
             replica: Some(replica),
             config,
@@ -174,6 +179,22 @@ impl Storage {
     /// Makes the staged changes durable, and publishes them. Publishing wakes every session, so a flush that changed nothing publishes nothing.
     pub(crate) fn flush(&mut self) -> Result<(), StoreError> {
         self.flush_with(false)
+    }
+
+    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow.
+    pub(crate) fn flush_local_writes(&mut self) -> Result<(), StoreError> {
+        let (replica, device) =
+            (self.replica.as_mut().expect("the writer ends when a rebuild fails"), self.config.device);
+        if self.config.is_archive && !replica.store().is_in_memory() {
+            let (flushed, staged) = (replica.view(), replica.create_staged_view());
+            let own = staged.whole_dots().select_device(device);
+            if own != flushed.whole_dots().select_device(device) {
+                // The mirror has the unarchived own entries, and a roll-back can still discard the staged ones.
+                let dots = staged.whole_dots().difference(&own.difference(flushed.archived_cut()));
+                self.log_mirror.sync_entries(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
+            }
+        }
+        self.flush()
     }
 
     /// Like [`Storage::flush`], and also publishes the state that is not stored.

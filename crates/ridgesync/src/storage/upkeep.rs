@@ -64,6 +64,7 @@ impl Storage {
         self.restore_reserve();
         self.store().reader().release_memory();
         self.check_database_file()?;
+        self.verify_suspected_store()?;
         self.maintain_board_mirror();
         self.trim_mirror();
         self.complete_mirror()?;
@@ -85,6 +86,18 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn merge_recent_entries(&mut self) -> Result<bool, StoreError> {
         self.store().merge_recent_entries()
+    }
+
+    /// Whether [`Storage::extend_log_mirror`] should shorten an archive's next commit.
+    pub(crate) fn is_log_mirror_lagging(&mut self) -> bool {
+        let view = self.replica().view();
+        self.config.is_archive && self.log_mirror.is_lagging(view.whole_dots()) && !self.is_full()
+    }
+
+    /// Runs one unit, and returns whether another remains. Nothing may be staged.
+    pub(crate) fn extend_log_mirror(&mut self) -> Result<bool, StoreError> {
+        let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
+        self.log_mirror.append_part(replica.view().whole_dots(), replica.store())
     }
 
     /// The pass for [`Storage::evict_slots`] that follows a maintenance.
@@ -159,9 +172,9 @@ impl Storage {
     }
 
     pub(super) fn trim_mirror(&mut self) {
-        let archived = self.archived_own_dots.clone();
-        let (replica, board_mirror) = self.borrow_board_mirror();
-        if let Err(error) = trim_mirror(replica.store(), &replica.view(), &archived, board_mirror) {
+        let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
+        let (view, mirrors) = (replica.view(), (&mut self.board_mirror, &mut self.log_mirror));
+        if let Err(error) = trim_mirror(replica.store(), &view, &self.archived_own_dots, mirrors) {
             tracing::warn!(%error, "cannot trim the mirror");
         }
     }

@@ -43,6 +43,7 @@ pub(super) struct EventLoop {
     /// The monotonic time at which `needs_advance` is set again.
     advance_deadline_ms: Option<u64>,
     needs_merge: bool,
+    needs_log_mirroring: bool,
     slot_eviction: Option<SlotEviction>,
     is_stopping: bool,
     next_maintenance: Instant,
@@ -62,6 +63,7 @@ impl EventLoop {
             needs_advance: true,
             advance_deadline_ms: None,
             needs_merge: false,
+            needs_log_mirroring: false,
             slot_eviction: None,
             is_stopping: false,
             next_maintenance: Instant::now() + FIRST_MAINTENANCE_DELAY,
@@ -108,6 +110,7 @@ impl EventLoop {
     fn receive_requests(&mut self, requests: &Receiver<Request>) {
         let is_busy = self.needs_advance
             || self.needs_merge
+            || self.needs_log_mirroring
             || self.slot_eviction.is_some()
             || self.storage.has_urgent_work()
             || !self.local_writes.is_empty()
@@ -198,7 +201,7 @@ impl EventLoop {
                 needs_advance: &mut needs_advance,
             })?;
         }
-        self.storage.flush()?;
+        self.storage.flush_local_writes()?;
         self.needs_advance |= needs_advance;
         Ok(())
     }
@@ -241,6 +244,8 @@ impl EventLoop {
         } else if let Some(mut eviction) = self.slot_eviction.take() {
             self.storage.evict_slots(&mut eviction)?;
             self.slot_eviction = Some(eviction).filter(|eviction| !eviction.has_ended());
+        } else if std::mem::take(&mut self.needs_log_mirroring) {
+            self.needs_log_mirroring = self.storage.extend_log_mirror()?;
         } else {
             self.storage.run_idle_unit()?;
         }
@@ -270,6 +275,7 @@ impl EventLoop {
         self.staged_replies.extend(requests.into_iter().filter_map(|request| request.reply));
         self.storage.maintain_files()?;
         self.needs_merge = self.storage.is_merge_due();
+        self.needs_log_mirroring |= self.storage.is_log_mirror_lagging();
         self.slot_eviction.get_or_insert_with(|| self.storage.create_slot_eviction());
         self.needs_advance = true;
         let now = self.clock.now();

@@ -148,8 +148,8 @@ fn join_created_boards(staging: &mut Staging<impl Store>) -> Result<bool, StoreE
     join_from_log(staging, &created.difference(&select_held_back_boards(staging, &created)?))
 }
 
-/// Those of `boards` that have a recovered own transaction whose causal past the log lacks. A commit there would follow that
-/// transaction, and be shown without it.
+/// Those of the created `boards` that have a recovered own transaction whose causal past the log lacks, or that can have a part
+/// of that past. A commit there would follow it, and be shown without it.
 pub fn select_held_back_boards(
     staging: &Staging<impl Store>,
     boards: &BoardSet,
@@ -158,9 +158,13 @@ pub fn select_held_back_boards(
     let waiting = state.visibility().recovered_transactions().difference(state.visible());
     if !boards.is_empty() && !waiting.is_empty() {
         let cut = Walker::default().walk(&staging.store, state.visible(), state.whole(), u64::MAX)?;
-        staging.store.scan_dots(&waiting.difference(&cut), &mut |entry| {
-            touched.extend(entry.slices().map(|(board, _)| board))
-        })?;
+        let held_back = waiting.difference(&cut);
+        if !held_back.is_empty() {
+            touched.extend(state.visibility().foreign_written_boards().iter());
+        }
+        staging
+            .store
+            .scan_dots(&held_back, &mut |entry| touched.extend(entry.slices().map(|(board, _)| board)))?;
     }
     Ok(boards.intersection(&touched.into_iter().collect()))
 }

@@ -28,6 +28,9 @@ impl State {
         let (cuts, snapshots) = self.collect_source_pieces(sources);
         let installed: BoardSet = sources.iter().map(|(board, _)| *board).collect();
         self.inherit_defects(sources, &installed);
+        // A snapshot does not say who has written its slots.
+        let staged = sources.iter().filter(|(_, source)| *source == BoardSource::Staged);
+        self.mark_foreign_written(staged.map(|(board, _)| *board));
         let cut = self.visible().extend(added);
         let replaces_affected_boards = self.find_boards_with_void_copies(&cut).is_subset(&installed);
         self.visibility.cut = cut;
@@ -126,6 +129,7 @@ impl State {
             self.visibility.boards.insert(board, slots);
             self.visibility.board_heads.insert(board, heads);
         }
+        self.mark_foreign_written(batches.values().flat_map(SliceBatch::list_foreign_written_boards));
         let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
         let mut all_heads = DotSet::new();
         for (cut_id, dots) in heads_by_cut_id {

@@ -50,6 +50,9 @@ pub(crate) struct Visibility {
     recovered_transactions: DotSet,
     detached: DetachedCommits,
     unlisted_transactions: UnlistedTransactions,
+    /// The boards that this tablet has created, and that may have shown a write of another device.
+    #[serde(deserialize_with = "crate::types::released_format::read_added_field")]
+    foreign_written_boards: BoardSet,
     /// `boards` without the hidden ones, as of the last flush.
     #[serde(skip)]
     client_boards: BoardMap,
@@ -98,6 +101,8 @@ pub(crate) enum VisibilityEvent {
     ReplayedWithGaps,
     /// Like `Committed`, for consecutive entries.
     CommittedRange(DotRange),
+    /// These boards may have shown a write of another device before a recovery.
+    ForeignWritesRecovered(BoardSet),
 }
 
 impl VisibilityEvent {
@@ -140,6 +145,7 @@ impl VisibilityEvent {
             Self::TransactionsRecovered(dots) => {
                 visibility.recovered_transactions = visibility.recovered_transactions.union(&dots)
             }
+            Self::ForeignWritesRecovered(boards) => state.mark_foreign_written(boards.iter()),
             Self::TransactionsUnlisted(gap) => visibility.unlisted_transactions.insert_gap(gap),
             Self::TransactionsListed(dots) => visibility.unlisted_transactions.remove_dots(&dots),
         }
@@ -156,6 +162,7 @@ impl Visibility {
         cut_before_lowering: &Cut,
         recovered_transactions: &DotSet,
         detached: &DetachedCommits,
+        foreign_written_boards: &BoardSet,
         client_boards: &BoardMap,
     }
 
@@ -295,6 +302,20 @@ impl State {
             boards.insert(*board, slots.clone());
         }
         !replacements.is_empty()
+    }
+
+    /// Records that those of `boards` which this tablet has created may show a write of another device.
+    pub(super) fn mark_foreign_written(&mut self, boards: impl Iterator<Item = BoardId>) {
+        if self.role.is_archive() {
+            return;
+        }
+        let known = &mut self.visibility.foreign_written_boards;
+        let added = BoardSet::from_iter(
+            boards.filter(|board| board.creator() == self.device && !known.contains(*board)),
+        );
+        if !added.is_empty() {
+            *known = known.union(&added);
+        }
     }
 
     fn apply_commits(

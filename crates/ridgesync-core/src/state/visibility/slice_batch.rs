@@ -84,6 +84,12 @@ impl SliceBatch {
         self.slices.chunk_by(|left, right| left.board == right.board).map(|slices| slices[0].board)
     }
 
+    /// The board of each slice whose author has not created that board.
+    pub fn list_foreign_written_boards(&self) -> impl Iterator<Item = BoardId> + '_ {
+        let is_foreign = |slice: &&Slice| slice.dot.writer.device() != slice.board.creator();
+        self.slices.iter().filter(is_foreign).map(|slice| slice.board)
+    }
+
     /// Returns the bytes applied.
     pub fn apply_slices(&self, board: BoardId, slots: &mut BoardState) -> usize {
         let slices = self.find_slices(board);

@@ -135,6 +135,7 @@ impl State {
         self.observe_stamp(transfer.summary.stamp);
         self.visibility.cut = self.visible().extend(&transfer.archived.intersection(&transfer.cut));
         self.apply_entries(&transfer.cut.difference(self.visible()), store)?;
+        self.mark_foreign_written(transfer.difference.iter().map(|(board, _)| *board));
         // The difference has no dots. The pending dependencies follow all of it, so they stand in.
         for (board, _) in
             transfer.difference.iter().filter(|(board, _)| self.replica_set.active().contains(*board))
@@ -208,6 +209,7 @@ impl State {
         self.apply_batch(&batch, &boards, &prepared);
         self.add_dependencies(&batch.entries, &DotSet::new(), &graph);
         self.shorten_board_heads(&boards);
+        self.mark_foreign_written(batch.list_foreign_written_boards());
         batch.remove_entries_within(self.hidden());
         batch.entries.retain(|(_, dot)| !self.replacements.excluded_dots().contains(*dot));
         batch.entries.sort_unstable();

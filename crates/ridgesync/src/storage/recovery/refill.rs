@@ -6,6 +6,7 @@ use ridgesync_core::{BoardSet, Delivery, Entry, RecoveryState, Replica, ReplicaC
 use super::{BATCH_LENGTH, reseed};
 use crate::DiskStore;
 use crate::storage::board_mirror::read_mirrored_entries;
+use crate::storage::log_mirror::scan_mirrored_log;
 use crate::storage::loss_marker::set_loss_marker;
 use crate::storage::mirroring::MirrorContents;
 use crate::storage::store::{DamagedStore, read_mirror_for_recovery};
@@ -137,6 +138,10 @@ impl Recovery {
 
     /// Fails with [`StoreError::Damaged`], and leaves the recovery unfinished, if the result lacks anything of `shown`.
     pub(super) fn finish_showing(mut self, shown: Option<&View>) -> Result<Replica<DiskStore>, StoreError> {
+        self.commit_batch()?;
+        let (data_directory, view) =
+            (self.replica.store().directory_lock().path.clone(), self.replica.view());
+        scan_mirrored_log(&data_directory, view.whole_dots(), |entries| self.add_entries(entries))?;
         self.commit_batch()?;
         commit_change(&mut self.replica, |replica| {
             if self.is_from_view {

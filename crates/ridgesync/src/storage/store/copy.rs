@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use ridgesync_core::DotRange;
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 use rusqlite::backup::{Backup, StepResult};
@@ -71,18 +72,17 @@ impl DatabaseSnapshot {
 
 impl DiskStore {
     /// Checks every run of entries, which [`DiskStore::check_integrity`] leaves out.
-    pub(in crate::storage) fn check_entries(&self) -> Result<(), StoreError> {
+    pub(in crate::storage) fn list_damaged_entries(&self) -> Result<Vec<DotRange>, StoreError> {
         self.read(|connection, _| {
-            let mut position = LOG_START;
+            let (mut position, mut ranges) = (LOG_START, Vec::new());
             while position != LOG_END {
                 position = log::read_block(connection, position, |block| {
-                    match block.runs.iter().find(|run| run.verify().is_none()) {
-                        Some(run) => Err(DiskError(StoreError::DamagedEntries(run.range))),
-                        None => Ok(block.end),
-                    }
+                    ranges
+                        .extend(block.runs.iter().filter(|run| run.verify().is_none()).map(|run| run.range));
+                    Ok(block.end)
                 })?;
             }
-            Ok(())
+            Ok(ranges)
         })
     }
 }

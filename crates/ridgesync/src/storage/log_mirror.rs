@@ -1,0 +1,294 @@
+//! A second copy of an archive's log, since a commit there follows all that the archive shows.
+//!
+//! It is a directory of numbered *segments* with [`MirrorRecord::Entry`] records. A full segment is synced and gets a file with
+//! its dots, so only a recovery reads it again. A client's commit first appends and syncs what is missing. Maintenance keeps that
+//! part short, so receiving entries does not wait for the copy.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use ridgesync_core::store::{StoreError, StoreReader};
+use ridgesync_core::varint::Reader;
+use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef};
+
+use crate::files::{create_private_directory, open_private_file, sync_directory, sync_parent_directory};
+use crate::storage::store::{
+    MirrorRecord, convert_io_error, decode_mirror, is_space_error, read_checksummed, read_intact_content,
+    write_checksummed,
+};
+
+pub(super) const DIRECTORY_NAME: &str = "log-mirror";
+const DOTS_EXTENSION: &str = "dots";
+
+/// A segment is full from this length on.
+const SEGMENT_LENGTH: u64 = 4 << 20;
+
+/// The most entries of one append.
+const BATCH_COUNT: u32 = 2_048;
+
+/// Maintenance appends the missing entries once they exceed this count.
+const MAX_LAG_COUNT: u64 = 1 << 14;
+
+pub(super) struct LogMirror {
+    directory: PathBuf,
+    /// `None` until the segments have been read, and after a failure.
+    content: Option<Content>,
+    /// No segment below this number gets an append.
+    min_segment_number: u64,
+}
+
+struct Content {
+    /// The length of each segment, by its number.
+    lengths: BTreeMap<u64, u64>,
+    dots: DotSet,
+    /// The number and the dots of the segment that gets the next append.
+    open_segment: (u64, DotSet),
+    needs_sync: bool,
+}
+
+impl LogMirror {
+    pub(super) fn new(data_directory: &Path) -> Self {
+        Self { directory: data_directory.join(DIRECTORY_NAME), content: None, min_segment_number: 0 }
+    }
+
+    /// Whether so many of `dots` are missing that a commit should not have to append them.
+    pub(super) fn is_lagging(&mut self, dots: &DotSet) -> bool {
+        // Another program can have removed or truncated a segment.
+        self.content.take_if(|content| content.lengths != list_segments(&self.directory));
+        dots.count_dots() > MAX_LAG_COUNT
+            && dots.difference(&self.load_content().dots).count_dots() > MAX_LAG_COUNT
+    }
+
+    /// Appends some of the missing `dots` from `store`, without a sync. Returns whether more remain.
+    pub(super) fn append_part(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
+        let missing = dots.difference(&self.load_content().dots);
+        if let Some(ranges) = missing.split_ranges(Dot::default(), BATCH_COUNT).next() {
+            self.append_entries(&ranges, store)?;
+        }
+        Ok(missing.count_dots() > BATCH_COUNT.into())
+    }
+
+    /// Makes a copy of each of `dots` in `store` durable.
+    pub(super) fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
+        let mut append_and_sync = || {
+            while self.append_part(dots, store)? {}
+            self.write_open_segment(|content, path| content.sync_segment(path))
+        };
+        // The second attempt writes another segment.
+        append_and_sync()
+            .or_else(|error| if let StoreError::Io(_) = error { append_and_sync() } else { Err(error) })
+    }
+
+    fn append_entries(&mut self, ranges: &[DotRange], store: &dyn StoreReader) -> Result<(), StoreError> {
+        let (mut records, mut dots, mut result) = (Vec::new(), Vec::new(), Ok(()));
+        let mut append = |records: &mut Vec<u8>, dots: &mut Vec<Dot>| {
+            if result.is_ok() && !records.is_empty() {
+                let dots = dots.drain(..).collect();
+                result =
+                    self.write_open_segment(|content, path| content.append_records(path, records, &dots));
+            }
+            records.clear();
+        };
+        store.scan_entries(ranges, &mut |EntryRef { dot, stamp, body }| {
+            MirrorRecord::Entry { dot, stamp, body }.encode(&mut records);
+            dots.push(dot);
+            if records.len() as u64 >= SEGMENT_LENGTH {
+                append(&mut records, &mut dots);
+            }
+        })?;
+        append(&mut records, &mut dots);
+        // An entry that `store` lacks has no copy to make, and must not be asked for again.
+        result.map(|()| _ = self.load_content().dots.insert_all(&ranges.iter().copied().collect()))
+    }
+
+    /// After a failure other than a full disk the segment's pages can count as clean, so its entries go to another.
+    fn write_open_segment(
+        &mut self,
+        write: impl FnOnce(&mut Content, &Path) -> io::Result<()>,
+    ) -> Result<(), StoreError> {
+        let number = self.load_content().open_segment.0;
+        let path = get_segment_path(&self.directory, number);
+        write(self.load_content(), &path).map_err(|error| {
+            if !is_space_error(&error) {
+                tracing::warn!(%error, path = %path.display(), "cannot write the log mirror");
+                let _ = fs::remove_file(&path);
+                (self.content, self.min_segment_number) = (None, number + 1);
+            }
+            convert_io_error(error)
+        })
+    }
+
+    fn load_content(&mut self) -> &mut Content {
+        self.content.get_or_insert_with(|| {
+            let (lengths, mut dots) = (list_segments(&self.directory), DotSet::new());
+            let next_number = lengths.keys().last().map_or(0, |number| number + 1);
+            let mut open_segment = (next_number.max(self.min_segment_number), DotSet::new());
+            for (&number, &length) in &lengths {
+                let segment_dots = read_segment_dots(&get_segment_path(&self.directory, number), length);
+                dots.insert_all(&segment_dots);
+                if number + 1 == next_number && number >= self.min_segment_number {
+                    open_segment = (number, segment_dots);
+                }
+            }
+            // A killed node may have only written the last segment.
+            Content { needs_sync: lengths.contains_key(&open_segment.0), lengths, dots, open_segment }
+        })
+    }
+}
+
+impl Content {
+    fn append_records(&mut self, path: &Path, records: &[u8], dots: &DotSet) -> io::Result<()> {
+        let directory = path.parent().expect("path is in the log mirror's directory");
+        let number = self.open_segment.0;
+        let length = self.lengths.get(&number).copied().unwrap_or(0);
+        if length == 0 {
+            create_private_directory(directory).and_then(|()| sync_parent_directory(directory))?;
+            let _ = fs::remove_file(path.with_extension(DOTS_EXTENSION));
+        }
+        let mut file = open_private_file(path)?;
+        if file.seek(SeekFrom::End(0))? != length {
+            return Err(io::Error::other(format!("the segment's length is not {length}")));
+        }
+        if length == 0 {
+            sync_directory(directory)?;
+        }
+        file.write_all(records).inspect_err(|_| drop(file.set_len(length)))?;
+        let length = length + records.len() as u64;
+        self.lengths.insert(number, length);
+        self.dots.insert_all(dots);
+        self.open_segment.1.insert_all(dots);
+        self.needs_sync = true;
+        if length >= SEGMENT_LENGTH {
+            self.sync_segment(path)?;
+            write_segment_dots(path, length, &self.open_segment.1);
+            self.open_segment = (number + 1, DotSet::new());
+        }
+        Ok(())
+    }
+
+    fn sync_segment(&mut self, path: &Path) -> io::Result<()> {
+        if self.needs_sync {
+            // A sync that fails for lack of space has lost pages too.
+            File::open(path)?.sync_data().map_err(|error| io::Error::other(error.to_string()))?;
+        }
+        self.needs_sync = false;
+        Ok(())
+    }
+}
+
+/// Calls `visit` with the readable entries outside `known_dots`, one segment at a time.
+pub(super) fn scan_mirrored_log(
+    data_directory: &Path,
+    known_dots: &DotSet,
+    mut visit: impl FnMut(Vec<Entry>) -> Result<(), StoreError>,
+) -> Result<(), StoreError> {
+    let directory = data_directory.join(DIRECTORY_NAME);
+    for (number, length) in list_segments(&directory) {
+        let path = get_segment_path(&directory, number);
+        if !read_listed_dots(&path, length).is_some_and(|dots| dots.is_subset(known_dots)) {
+            let bytes = read_segment(&path);
+            let entries = decode_entries(&bytes).filter(|entry| !known_dots.contains(entry.dot));
+            visit(entries.map(EntryRef::to_entry).collect())?;
+        }
+    }
+    Ok(())
+}
+
+fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(number.to_string())
+}
+
+/// The length of each segment that is not empty, by its number.
+fn list_segments(directory: &Path) -> BTreeMap<u64, u64> {
+    let describe_segment = |entry: fs::DirEntry| {
+        let number = entry.file_name().to_str()?.parse::<u32>().ok()?;
+        Some((number.into(), entry.metadata().ok()?.len())).filter(|(_, length)| *length > 0)
+    };
+    fs::read_dir(directory).into_iter().flatten().flatten().filter_map(describe_segment).collect()
+}
+
+/// A segment that cannot be read counts as empty. Peers and the database have its entries too.
+fn read_segment(path: &Path) -> Vec<u8> {
+    let result = read_intact_content(path).or_else(|_| read_intact_content(path));
+    result.inspect_err(|error| tracing::warn!(%error, "cannot read the log mirror")).unwrap_or_default()
+}
+
+fn decode_entries(bytes: &[u8]) -> impl Iterator<Item = EntryRef<'_>> {
+    decode_mirror(bytes).filter_map(|record| match record {
+        MirrorRecord::Entry { dot, stamp, body } => Some(EntryRef { dot, stamp, body }),
+        _ => None,
+    })
+}
+
+fn read_segment_dots(path: &Path, length: u64) -> DotSet {
+    read_listed_dots(path, length)
+        .unwrap_or_else(|| decode_entries(&read_segment(path)).map(|entry| entry.dot).collect())
+}
+
+/// The dots that [`write_segment_dots`] has written, if the segment at `path` had `length` then.
+fn read_listed_dots(path: &Path, length: u64) -> Option<DotSet> {
+    let bytes = fs::read(path.with_extension(DOTS_EXTENSION)).ok()?;
+    let (listed_length, ranges): (u64, Vec<DotRange>) =
+        postcard::from_bytes(read_checksummed(&mut Reader::new(&bytes)).ok()?).ok()?;
+    (listed_length == length).then(|| ranges.into_iter().collect())
+}
+
+/// The file only saves a read of the segment, so it needs no sync.
+fn write_segment_dots(path: &Path, length: u64, dots: &DotSet) {
+    let (content, mut bytes) = (postcard::to_stdvec(&(length, dots.list_ranges())), Vec::new());
+    write_checksummed(&mut bytes, &content.expect("every field has a known length"));
+    let path = path.with_extension(DOTS_EXTENSION);
+    if let Err(error) = open_private_file(&path).and_then(|mut file| file.write_all(&bytes)) {
+        tracing::debug!(%error, path = %path.display(), "cannot list the dots of a segment");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ridgesync_core::store::Store;
+    use ridgesync_core::{BoardId, MemoryStore, Stamp, WriterId};
+
+    use super::*;
+
+    /// A store with `entry_count` entries of 500 bytes, and their dots.
+    fn create_store(entry_count: u32) -> (MemoryStore, DotSet) {
+        let dots = (1..=entry_count).map(|sequence| Dot::new(WriterId(1), sequence));
+        let create_entry = |dot| Entry::new(dot, Stamp::default(), Some(&[]), [(BoardId(1), &[7; 500][..])]);
+        let mut store = MemoryStore::new();
+        store.put_entries(&Vec::from_iter(dots.clone().map(create_entry))).unwrap();
+        (store, dots.collect())
+    }
+
+    fn list_mirrored_dots(data_directory: &Path) -> Vec<Dot> {
+        let mut dots = Vec::new();
+        scan_mirrored_log(data_directory, &DotSet::new(), |entries| {
+            dots.extend(entries.iter().map(|entry| entry.dot));
+            Ok(())
+        })
+        .unwrap();
+        dots.sort();
+        dots
+    }
+
+    #[test]
+    fn each_entry_is_appended_once_and_again_after_the_loss_of_any_file() {
+        let (directory, (store, dots)) = (tempfile::tempdir().unwrap(), create_store(30_000));
+        let mut mirror = LogMirror::new(directory.path());
+        assert!(mirror.is_lagging(&dots));
+        assert!(mirror.append_part(&dots, &store).unwrap());
+        LogMirror::new(directory.path()).sync_entries(&dots, &store).unwrap();
+        assert!(!mirror.is_lagging(&dots));
+        assert_eq!(list_mirrored_dots(directory.path()), Vec::from_iter(dots.iter()));
+        for name in ["0", "1.dots", "1", "3"] {
+            let file = open_private_file(&mirror.directory.join(name)).unwrap();
+            file.set_len(file.metadata().unwrap().len() / 2).unwrap();
+            mirror.is_lagging(&dots);
+            mirror.sync_entries(&dots, &store).unwrap();
+            assert_eq!(list_mirrored_dots(directory.path()), Vec::from_iter(dots.iter()), "{name}");
+        }
+        fs::remove_dir_all(&mirror.directory).unwrap();
+        assert!(mirror.is_lagging(&dots));
+    }
+}
