@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::encoding::{is_valid_list, is_valid_name, read_stamp, write_stamp};
 use super::reserved_names::Target;
+use super::version_dots::get_substitute_rank;
 use super::{Address, StampedField, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
@@ -55,13 +56,15 @@ impl<'a> Register<'a> {
         Self { name, stamp, address: Address { stamp: arrival, board }, value: Some(value) }
     }
 
-    /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value. The dots
-    /// decide only between registers that are otherwise equal, so that all holders keep the same one.
+    /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value. A substitute
+    /// ranks below the value that it stands for. Otherwise the dots decide only between equal registers, so that all holders
+    /// keep the same one.
     #[inline]
     pub(super) fn rank(&self) -> impl Ord + use<'a> {
         let is_unmoved_value = self.address.stamp == Stamp::ZERO && self.value.is_some();
         let dots = (self.stamp.dot(), self.address.stamp.dot());
-        (self.stamp, self.address.stamp, is_unmoved_value, self.address.board, self.value, dots)
+        let value = self.value.map(|value| (get_substitute_rank(self.stamp).unwrap_or(u32::MAX), value));
+        (self.stamp, self.address.stamp, is_unmoved_value, self.address.board, value, dots)
     }
 }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
+use super::version_dots::derive_restored_version;
 use super::{
     Address, Birth, BoardMap, Content, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
     SlotData, StampedField, ValueRef,
@@ -286,6 +287,9 @@ fn restore_values(
             .max_by_key(|field| (field.arrival, field.value))
             .map_or(ValueRef::Null, |field| field.value);
         let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
+        if !slot.id.is_empty() && !matches!(slot.birth, Birth::Supply { .. }) {
+            restored.stamp = derive_restored_version(register.stamp, is_substitute);
+        }
         // With an arrival above the winning key, the next move might not take the value along.
         if restored.rank() <= register.rank() {
             restored.stamp = register.stamp.follow_at(0);

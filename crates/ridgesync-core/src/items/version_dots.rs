@@ -4,7 +4,26 @@
 use smallvec::SmallVec;
 
 use super::{Birth, Effect, SliceOperation, parse_slice};
-use crate::{BoardId, Dot, Stamp};
+use crate::{BoardId, Dot, Stamp, WriterId};
+
+/// The writer in the dot of a substitute for a version without a dot. No device has it.
+const SUBSTITUTE_WRITER: WriterId = WriterId(u64::MAX);
+
+/// If `version` is that of a substitute, a number that exceeds those of the substitutes which it has replaced.
+#[inline]
+pub(super) fn get_substitute_rank(version: Stamp) -> Option<u32> {
+    version.dot().filter(|dot| dot.writer == SUBSTITUTE_WRITER).map(|dot| dot.sequence)
+}
+
+/// The version of the value that an archive restores in place of a task's `version`. One that names a transaction stays.
+pub(super) fn derive_restored_version(version: Stamp, is_substitute: bool) -> Stamp {
+    match get_substitute_rank(version).or(version.dot().is_none().then_some(0)) {
+        Some(rank) => {
+            version.with_dot(is_substitute.then(|| Dot::new(SUBSTITUTE_WRITER, rank.saturating_add(1))))
+        }
+        None => version,
+    }
+}
 
 impl SliceOperation<'_> {
     /// Every stamp in the payload and the facts. The operation has copied those that are not its own.
