@@ -170,6 +170,23 @@ impl CopyIndex {
         self.descriptions.contains_key(&dot)
     }
 
+    /// Whether `dot` is a copy that only adds to counters, and release 0.5 has corrected no copy of its request.
+    pub fn has_only_additions(&self, dot: Dot) -> bool {
+        let mut groups =
+            self.groups.iter().filter(|ranks| ranks.iter().any(|rank| rank.dot == dot)).peekable();
+        groups.peek().is_some()
+            && groups.flatten().all(|rank| !rank.is_correction)
+            && self
+                .descriptions
+                .get(&dot)
+                .is_some_and(|copies| copies.iter().all(|copy| copy.writes.is_empty()))
+    }
+
+    /// Whether a redirection names an item with `id`.
+    pub fn has_redirection(&self, id: &[u8]) -> bool {
+        self.redirection_ids_by_item.contains_key(id)
+    }
+
     pub fn may_be_correction(&self, hash: RequestHash) -> bool {
         self.correction_hashes.contains(&hash.0)
     }

@@ -59,6 +59,17 @@ impl BoardState {
         self.put_slot(position, slot);
     }
 
+    /// Undoes the additions in `slice`, except for the times of the counters' last changes.
+    pub(crate) fn subtract_additions(&mut self, board: BoardId, slice: &[u8]) {
+        for operation in parse_slice(slice) {
+            let mut added = SlotData::default();
+            added.apply(board, Stamp::ZERO, &SliceOperation { time: None, ..operation.clone() });
+            let (position, slot) =
+                self.build_slot(board, operation.key(), |data| data.subtract_counters(&added));
+            self.put_slot(position, slot);
+        }
+    }
+
     /// Applies the part on `board` of a [`Difference`](super::Difference), up to the first malformed slot. Call it
     /// once, in place of the slices that it stands for.
     pub fn apply_difference(&mut self, board: BoardId, bytes: &[u8]) {

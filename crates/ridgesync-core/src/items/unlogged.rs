@@ -48,6 +48,11 @@ impl SlotData<'_> {
     /// Removes the tallies and the additions of `logged`.
     fn subtract_sums(&mut self, logged: &SlotData<'_>) {
         self.tallies.merge(logged.tallies.negate());
+        self.subtract_counters(logged);
+    }
+
+    /// Removes the additions of `logged`.
+    pub(super) fn subtract_counters(&mut self, logged: &SlotData<'_>) {
         for other in logged.counters.iter().filter(|_| logged.incarnation == self.incarnation) {
             if let Some(counter) = self.counters.iter_mut().find(|counter| counter.name == other.name) {
                 counter.sum = counter.sum.wrapping_sub(other.sum);

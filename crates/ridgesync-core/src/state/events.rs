@@ -76,7 +76,11 @@ impl Event {
             self,
             Self::Directory(DirectoryEvent::BoardsNamed(_) | DirectoryEvent::BoardsLabeled(_))
                 | Self::Snapshot(SnapshotEvent::PieceStaged(..))
-                | Self::Visibility(VisibilityEvent::Installed { .. } | VisibilityEvent::ReplayedWithGaps)
+                | Self::Visibility(
+                    VisibilityEvent::Installed { .. }
+                        | VisibilityEvent::ReplayedWithGaps
+                        | VisibilityEvent::AdditionsSubtracted(_)
+                )
                 | Self::Transfer(TransferEvent::Applied(_))
                 | Self::Relay(RelayEvent::RefillRequested(..) | RelayEvent::JoinRequested { .. })
         )

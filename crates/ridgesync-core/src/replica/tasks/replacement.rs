@@ -20,7 +20,7 @@ pub fn replace_boards(staging: &mut Staging<impl Store>) -> Result<bool, StoreEr
     let Some((boards, added)) = rebase.or_else(|| plan_at_visible_cut(state)) else {
         return match state.can_replay_with_gaps() {
             true => staging.record(VisibilityEvent::ReplayedWithGaps).map(|()| true),
-            false => replace_from_base_snapshots(staging),
+            false => Ok(replace_from_base_snapshots(staging)? || subtract_void_additions(staging)?),
         };
     };
     if (!is_rebase && postpone_replacement(staging, &boards)?)
@@ -65,6 +65,16 @@ fn replace_from_base_snapshots(staging: &mut Staging<impl Store>) -> Result<bool
         staging.record(SnapshotEvent::BasesRetained(snapshot_cut, pieces))?;
     }
     staging.record(VisibilityEvent::Installed { boards, added: DotSet::new() }).map(|()| true)
+}
+
+/// Excludes the void copies that only add, although no source gives their boards. Returns whether there were any.
+fn subtract_void_additions(staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
+    let pairs = staging.state.find_void_additions(&staging.store)?;
+    if pairs.is_empty() {
+        Ok(false)
+    } else {
+        staging.record(VisibilityEvent::AdditionsSubtracted(pairs)).map(|()| true)
+    }
 }
 
 /// The defective snapshots among `sources` that would remove an item which their board shows. A slot is never removed

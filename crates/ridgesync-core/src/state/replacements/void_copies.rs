@@ -93,6 +93,11 @@ impl State {
         }
     }
 
+    /// Records that the active boards no longer show the void copies `dots`.
+    pub(in crate::state) fn add_excluded(&mut self, dots: &DotSet) {
+        self.replacements.void_copies.excluded.insert_all(dots);
+    }
+
     /// Excludes exactly the void copies. Each affected board must be replaced in the same step.
     pub(in crate::state) fn exclude_void_copies(&mut self) {
         self.replacements.void_copies.excluded = self.find_void_dots(self.visible());

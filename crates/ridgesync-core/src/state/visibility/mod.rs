@@ -9,6 +9,7 @@ mod prepared_boards;
 mod slice_batch;
 mod steps;
 mod unlisted_transactions;
+mod void_additions;
 
 use std::collections::BTreeMap;
 
@@ -103,6 +104,8 @@ pub(crate) enum VisibilityEvent {
     CommittedRange(DotRange),
     /// These boards may have shown a write of another device before a recovery.
     ForeignWritesRecovered(BoardSet),
+    /// A tablet excludes each first copy by subtracting the amounts of the second.
+    AdditionsSubtracted(Vec<(Dot, Dot)>),
 }
 
 impl VisibilityEvent {
@@ -128,6 +131,9 @@ impl VisibilityEvent {
             }
             Self::SlotsRelabeled(relabelings) => return Ok(Some(state.relabel_slots(&relabelings))),
             Self::ReplayedWithGaps => return state.replay_with_gaps(store).map(Some),
+            Self::AdditionsSubtracted(pairs) => {
+                return state.subtract_void_additions(&pairs, store).map(Some);
+            }
             Self::CutLowered(cut) => {
                 visibility.cut_before_lowering = visibility.cut_before_lowering.join(&visibility.cut);
                 state.lower_visible_cut(cut);
