@@ -3,7 +3,7 @@
 use super::log::append_entry;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
-use super::requests::{publish_board_request, record_request};
+use super::requests::{publish_board_request, read_outcome, record_request};
 use super::tasks::closed_boards::{forget_automatic_leaves, update_closing};
 use super::tasks::due_slots::repair_boards;
 use super::tasks::future_stamps::FutureStamps;
@@ -63,7 +63,7 @@ impl<S: Store> Replica<S> {
     ) -> Result<BoardId, ReplicaError> {
         if let Some(request_id) = request_id {
             match self.find_request(request_id)? {
-                Some(RequestOutcome::BoardCreated { id }) => return Ok(id),
+                Some(RequestOutcome::BoardCreated { id }) => return self.join_returned_board(id, request_id),
                 Some(outcome) => return Err(outcome.into_error(request_id)),
                 None => {}
             }
@@ -83,6 +83,18 @@ impl<S: Store> Replica<S> {
             }
             record_request(staging, request_id, RequestOutcome::BoardCreated { id: board }).map(|()| board)
         })?)
+    }
+
+    /// Joins and returns `board` if a replaced disk has created it. That happens once, so a later retry undoes no leave.
+    fn join_returned_board(&mut self, board: BoardId, request_id: &str) -> Result<BoardId, ReplicaError> {
+        let outcome = RequestOutcome::BoardCreated { id: board };
+        if self.run_staged(|staging, _| read_outcome(staging, request_id.as_bytes()))? != Some(outcome) {
+            if let Err(ReplicaError::BoardNotReplicated(_)) = self.staging.state.get_board(board) {
+                self.change_replica_set(&[board], &[])?;
+            }
+            self.run_staged(|staging, _| record_request(staging, Some(request_id), outcome))?;
+        }
+        Ok(board)
     }
 
     /// Starts joining the boards `join`, and hides the boards `leave` at once.

@@ -14,7 +14,7 @@ use crate::items::Operation;
 use crate::store::{Store, StoreError, Table};
 use crate::types::request_identity::RequestIdentity;
 use crate::types::serialization::serialize;
-use crate::{AlertId, BoardId, DeviceId, Dot, DotSet, Entry, WriterId};
+use crate::{AlertId, BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -122,7 +122,8 @@ impl<S: Store> Replica<S> {
     }
 }
 
-fn read_outcome(staging: &Staging<impl Store>, key: &[u8]) -> Result<Option<RequestOutcome>, StoreError> {
+/// The outcome under `key`. Under a `request_id` it is one that this disk has given.
+pub fn read_outcome(staging: &Staging<impl Store>, key: &[u8]) -> Result<Option<RequestOutcome>, StoreError> {
     let describe_damage =
         |error| StoreError::Damaged(format!("request_id {:?}: {error}", String::from_utf8_lossy(key)));
     let value = staging.store.get_value(Table::Requests, key)?;
@@ -170,6 +171,11 @@ pub fn publish_board_request(
     append_entry(staging, stamp, Some(identity), &[(board, Vec::new())]).map(drop)
 }
 
+/// The board of `entry`, if [`publish_board_request`] has written it.
+pub fn find_created_board(entry: EntryRef<'_>) -> Option<BoardId> {
+    entry.slices().next().filter(|(_, slice)| slice.is_empty()).map(|(board, _)| board)
+}
+
 /// The board that `request_id` created on a disk that was since replaced.
 fn find_returned_board(
     staging: &Staging<impl Store>,
@@ -184,8 +190,7 @@ fn find_returned_board(
     };
     let mut outcome = None;
     staging.store.scan_entries(&[id.into()], &mut |entry| {
-        let first_slice = entry.slices().next().filter(|(_, slice)| slice.is_empty());
-        outcome = first_slice.map(|(id, _)| RequestOutcome::BoardCreated { id })
+        outcome = find_created_board(entry).map(|id| RequestOutcome::BoardCreated { id })
     })?;
     let has_other_id = extended.is_none()
         && outcome.is_some()

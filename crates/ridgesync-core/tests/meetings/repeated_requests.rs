@@ -1,6 +1,7 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
 mod base_snapshots;
+mod created_boards;
 mod fetched_history;
 mod hash_collisions;
 mod log_gaps;
