@@ -3,30 +3,7 @@ For a task that has moved, that does not hold while the author has a fast clock'
 One meeting with an upgraded archive must end that limit, although it brings no entry.
 """
 
-from support.case import IS_CONTROL, check_condition
-from support.clocks import DAY_S, set_clocks
-from support.fleet import Fleet
-from support.meetings import add_holder, complete_meeting, sync_through
-from support.operations import build_create, build_move, build_set
-from support.upgrades import upgrade_nodes, use_release_0_4
+from support.case import IS_CONTROL
+from support.trimmed_fast_write import check_later_edit_wins
 
-if not IS_CONTROL:
-    use_release_0_4()
-fleet = Fleet()
-archive = fleet.add_node("archive", is_archive=True)
-source, board = (archive.create_board(name) for name in ("source", "board"))
-archive.commit_operations(build_create(source, "task"))
-archive.commit_operations(build_move(source, "task", board))
-fast, early, late = (add_holder(fleet, name, archive, board) for name in ("fast", "early", "late"))
-fast.send_request("PUT", "/v1/clock", {"offset_s": DAY_S})
-fast.commit_operations(build_create(board, "other"))
-complete_meeting(fast, archive)
-complete_meeting(early, archive, metered=True)
-upgrade_nodes(archive, fast, early, late)
-complete_meeting(early, archive, metered=True)
-early.commit_operations(build_set(board, "task", title="earlier"))
-set_clocks(fleet, 3_600)
-late.commit_operations(build_set(board, "task", title="later"))
-sync_through(archive, early, late)
-title = early.read_items(board)["task"]["fields"]["title"]
-check_condition(title == "later", f"the title is {title!r}, expected 'later'")
+check_later_edit_wins(is_from_release_0_4=not IS_CONTROL, meets_upgraded_archive=True)
