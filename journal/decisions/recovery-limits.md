@@ -18,10 +18,10 @@ An archive that loses its database holds back its own commits that follow a rece
 | Show the commit without its past | Breaks Causal. |
 | Mirror received entries until the next trim | Passes the tests, whose fleets are small, and helps no fleet after its first 16 MiB. |
 | Mirror the whole visible log before each acknowledgement, and never trim | Built, in the commit "Try a second copy of an archive's whole log", and reverted. The case passes. |
-| A second log in segments, with an index of its dots | Not built. It is the remaining fix. |
+| A second log in segments, with an index of its dots | [Built later](log-mirror.md). |
 
 With 10,000 received entries, the third option's mirror had 1,739,574 bytes instead of 725, beside a database of 2,609,152. Five commits took 44 to 71 ms instead of 2 to 12, in one run of a development build on a busy machine.
-That time could be removed, but the mirror is also read whole into memory by each recovery and each start after a kill, and it would grow with the fleet's history. The relaxed check in `call_faults.rs` therefore stays.
+That time could be removed, but the mirror is also read whole into memory by each recovery and each start after a kill, and it would grow with the fleet's history.
 
 ## A tablet without its database and its board mirror
 
@@ -31,7 +31,7 @@ Its next commit follows own transactions whose past is lost, and that past may b
 |---|---|
 | Keep all created boards `joining` meanwhile | Not built. `safety/detached_commit_counts_once` requires writes on a board that the past does not touch. |
 | **Keep those `joining` that have a held-back own transaction** | Chosen. At first it had no effect, since a tablet that knows no archive joins its created boards from the log at once. |
-| Also mirror which created boards another device has written on | Not built. It needs a new durable set, which steps, state transfers and snapshots all update. |
+| Also mirror which created boards another device has written on | [Built later](../bugs/0.7/commit-hides-received-past.md). It needs a new durable set, which steps, state transfers and snapshots all update. |
 
 Without the last, a received transaction on a created board can still be hidden if the held-back own ones are all on other boards: `safety/commit_after_loss_of_board_mirror_hides_received_past`. Boards that stay active, as after damage to both the
 write-ahead log and the board mirror, have the same gap.

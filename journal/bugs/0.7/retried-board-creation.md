@@ -1,12 +1,12 @@
 # A retried creation gives a second board
 
-**Open.** Found by the independent check of the record of clients' requests on 0.6.0.
+**Found by** the independent check of the record of clients' requests on 0.6.0.
 
 **How it shows.** Two boards with one name stay on all devices, after a restored tablet has repeated `POST /v1/boards`. Nothing is lost.
 
 **Cause.** The id is random.
 
-**The attempt.** Commit `b3a64398` [derived the id from the request](../../decisions/request-identity.md#boards). It passed the case and 600 random histories. An independent model tester then found three faults that 0.6.0 lacks, so it was undone:
+**The first attempt.** Commit `b3a64398` [derived the id from the request](../../decisions/request-identity.md#boards). It passed the case and 600 random histories. An independent model tester then found three faults that 0.6.0 lacks, so it was undone:
 
 | case | fault |
 |---|---|
@@ -14,6 +14,13 @@
 | `progress/requested_board_blocks_crew_mate` | Without any fault, a tablet got nothing more from its mate. Such a board cannot be private, and 300 scattered ids exceed the 1 KiB for the list of foreign writes. |
 | `progress/requested_board_discards_staged_transfer` | Creating a board discarded an interrupted state transfer: 362 kB instead of under 150. |
 
-Those cases stay, for the next attempt. It must keep ids consecutive, or make sets of scattered ones cheap, and keep a recreated board joining. Listing the later board as a duplicate was not tried.
+**Fix.** Ids stay random. The author or an archive that has two creations of one request issues a `DuplicateBoards` notice, and any holder that has a slot on one of them a `UsedBoard` notice. A device omits an unused duplicate from its list,
+unless it is a tablet that stores it. No board, cut or coverage changes, so the faults above cannot return.
 
-**Tests.** `safety/board_creation_retry_creates_second_board`. `answers/retried_board_creation_leaves_board_absent` is a second open fault: once the first commit has returned, the retry gets the first id, but does not join that board.
+A second fault: once the first commit had returned, the retry got the first id, but the tablet did not join that board. The first such answer now joins it.
+
+**Left.** If clients write on both ids, both boards are listed. *Rejected on paper:* closing or renaming the duplicate by a transaction, which races with a write there; and moving its items, which supplies cannot do.
+
+**Tests.** `safety/board_creation_retry_creates_second_board`, `answers/retried_board_creation_leaves_board_absent`, and `repeated_requests/created_boards.rs`.
+
+**Cost.** One to three notices for each repeated creation. Not measured.
