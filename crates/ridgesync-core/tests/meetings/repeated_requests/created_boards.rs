@@ -4,6 +4,8 @@ use super::*;
 
 fn create_board(fleet: &mut Fleet, name: &str) -> BoardId {
     fleet.now.wall_s += 10;
+    // A creation takes the time of the last advance.
+    fleet.flush(TABLET);
     let board = fleet.replicas[TABLET].create_board_once(name, Some("request")).unwrap();
     fleet.flush(TABLET);
     board
