@@ -20,8 +20,9 @@ Each full segment has a file with its dots, so a start reads nothing, and the fi
 
 ## Cost
 
-- Disk: each entry once more, with about 25 bytes of framing. After an upgrade or a restore, the archive writes all of that in idle time, and a commit meanwhile waits for the rest.
-- One more sync for a commit that follows newly received or newly archived entries. Its time was not measured, nor was the copy of a large log.
+- Disk: each entry once more, with its framing. For 30,000 entries with 200 letters each, that was 7,727,808 bytes beside a database of 6,914,048. After an upgrade or a restore, the archive writes all of that in idle time, and a commit meanwhile waits for the rest.
+- One more sync for a commit that follows newly received or newly archived entries. In one run of a development build on a busy machine, a commit took 71 ms with 10,000 entries missing, 20 and 39 ms with none,
+  and 123 ms as the first after a kill. The copy of a larger log was not measured.
 
 ## Left
 
