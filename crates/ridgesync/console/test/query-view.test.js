@@ -50,12 +50,14 @@ test("a crew follows its open tasks across boards, and each is listed once while
     const [board, to] = index % 2 ? [crew, tasks] : [tasks, crew];
     await device.commit({ op: "move", board, item: "line", to });
   }
-  await waitForTitles(page, ["Division A", "Scout the water source", "Engine 12", "Cut line on Ridge Road"]);
+  // Every second move gives the same titles, so a later change marks the last.
+  await device.commit({ op: "set", board: tasks, item: "scout", fields: { title: "Scout the creek" } });
+  await waitForTitles(page, ["Division A", "Scout the creek", "Engine 12", "Cut line on Ridge Road"]);
   assert.deepEqual(await lineCounts.evaluate((counts) => [...counts]), [1]);
 
   await tapButton(findRow(page, "Cut line"), "Edit");
   await submitForm(page, { status: "done" });
-  await waitForTitles(page, ["Division A", "Scout the water source"]);
+  await waitForTitles(page, ["Division A", "Scout the creek"]);
   assert.equal((await device.readItems(crew)).line.fields.status, "done");
 
   await tapButton(page, 'Remove condition: status is "OPEN"');
