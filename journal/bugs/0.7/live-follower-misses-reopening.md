@@ -1,11 +1,13 @@
 # A live follower does not hear of a reopening
 
-**Open.** Found by an independent tester, on real nodes.
+**Found by** an independent tester, on real nodes.
 
-**How it shows.** In a live session, a follower joins a reopened board of its assignment only once one of its own boards has news.
+**How it showed.** In a live session, a follower joins a reopened board of its assignment only once one of its own boards has news.
 
-**Cause.** By reading, `request_incomplete_labels` needs `has_active_response()`, which news on the absent board does not cause.
+**Cause.** A follower asks for labels once in each round, and a round needs news from the peer. An entry on a board that the follower lacks was background news.
 
-**Not fixed.** No code was tried.
+**Fix.** In a live session, a reopening that is not pushed is announced as soon as news on the peer's boards is.
 
-**Test.** `progress/live_follower_misses_reopening`, an expected failure.
+**Test.** `progress/live_follower_misses_reopening`.
+
+**Cost.** One inventory and one round in each live session for each reopening. Not measured.

@@ -1,6 +1,7 @@
 //! New entries that are sent whole and unasked.
 
 use super::Urgency;
+use crate::items::BoardUpdate;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
 use crate::session::peer_messages::collect_missing_dots;
@@ -65,6 +66,9 @@ impl Pushes {
                 add_wanted(entry, Urgency::Boards);
             } else if takes_history || (takes_relay_data && !state.archived().contains(entry.dot)) {
                 add_wanted(entry, Urgency::Relay);
+            } else if config.is_live && is_reopening(entry) {
+                // The peer asks for the label if that board is in an assignment.
+                urgency = Some(Urgency::Boards);
             } else {
                 urgency = urgency.or(Some(Urgency::Background));
             }
@@ -121,4 +125,9 @@ impl Pushes {
         })?;
         Ok(is_held_back)
     }
+}
+
+fn is_reopening(entry: EntryRef<'_>) -> bool {
+    let mut updates = entry.slices().filter_map(|(_, slice)| BoardUpdate::from_slice(slice, entry.stamp));
+    updates.any(|(_, update)| update.closed == Some(false))
 }

@@ -26,23 +26,35 @@ pub fn request_incomplete_labels(context: &RequestContext<'_>) -> Option<Request
     if !config.names && !context.inputs.is_relaying() {
         boards = boards.intersection(state.active());
     }
-    boards = boards.union(&collect_closed_assigned_boards(state));
-    let boards = BoardSet::from_ranges(boards.ranges().iter().copied().take(MAX_RANGE_COUNT));
-    (!boards.is_empty()).then(|| Request::Names(Some(boards.into())))
+    let limit_ranges = |boards: BoardSet| {
+        let ranges = boards.ranges().iter().copied().take(MAX_RANGE_COUNT);
+        (!boards.is_empty()).then(|| BoardSet::from_ranges(ranges).into())
+    };
+    // A reopening is an entry on its own board, which neither an uplink nor a compacted log brings to a device without
+    // that board. A gateway asks for its visitors, which can know of a closing that it has not heard of.
+    let asks_for_visitors = state.role().is_gateway() && (config.is_peer_archive || context.peer.is_gateway);
+    let followed = if asks_for_visitors { state.active().clone() } else { collect_followed_boards(state) };
+    let absent = collect_absent_assigned_boards(state, &followed);
+    if asks_for_visitors && boards.is_empty() {
+        return limit_ranges(absent).map(Request::Renames);
+    }
+    let closed = absent.iter().filter(|&board| matches!(state.find_closed_value(board), Some((_, true))));
+    limit_ranges(boards.union(&closed.collect())).map(|boards| Request::Names(Some(boards)))
 }
 
-/// The boards in followed assignments that are listed as closed. A reopening is an entry on its own board, which neither an
-/// uplink nor a compacted log brings to a device without that board.
-fn collect_closed_assigned_boards(state: &State) -> BoardSet {
+/// The boards whose assignments this device may follow. One that a client keeps through its closing can be followed too.
+fn collect_followed_boards(state: &State) -> BoardSet {
     let closings = state.replica_set().closings();
-    // A board that a client keeps through its closing can be followed too.
-    let followed = BoardSet::union_all(
+    BoardSet::union_all(
         [KeepRule::WhileFollowed, KeepRule::Always].map(|rule| closings.collect_boards_with_rule(rule)),
-    );
+    )
+}
+
+/// The boards in the assignments of `followed` that are not active.
+fn collect_absent_assigned_boards(state: &State, followed: &BoardSet) -> BoardSet {
     let assigned =
-        followed.iter().filter_map(|board| Some(state.get_board(board).ok()?.list_assigned_boards()));
-    let absent = BoardSet::union_all(assigned).difference(state.active());
-    absent.iter().filter(|&board| matches!(state.find_closed_value(board), Some((_, true)))).collect()
+        followed.iter().filter_map(|board| Some(state.boards().get(&board)?.list_assigned_boards()));
+    BoardSet::union_all(assigned).difference(state.active())
 }
 
 /// Removes from the `renames` of `peer` those that may precede a name of unknown age, unless it stores their board.
