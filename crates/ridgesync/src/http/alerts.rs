@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::future::ready;
 
-use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use futures_util::{StreamExt, stream};
 use ridgesync_core::{AlertId, AlertInfo, BoardId};
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,7 @@ use super::error::{ApiError, ApiResult};
 use super::events::{build_event_response, finish_event};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::item_json::write_json;
+use super::socket::SocketObserver;
 use super::state::ApiState;
 use super::types::Empty;
 use crate::{AlertSubscription, Node, schemas};
@@ -85,6 +86,7 @@ pub(super) async fn send_alert(
 )]
 pub(super) async fn list_alerts(
     State(ApiState { node, stop, .. }): State<ApiState>,
+    Extension(socket): Extension<SocketObserver>,
     QueryString(AlertsQuery { unacknowledged, limit, follow }): QueryString<AlertsQuery>,
 ) -> ApiResult<Response> {
     if !follow {
@@ -116,7 +118,7 @@ pub(super) async fn list_alerts(
             Ok(finish_event(event))
         })
         .take_until(stop.cancelled_owned());
-    Ok(build_event_response(events))
+    Ok(build_event_response(socket, events))
 }
 
 /// Records that this device's user has seen an alert. Responds after that is synced to disk, and can be repeated.

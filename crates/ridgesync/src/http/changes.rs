@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::IntoResponse;
@@ -14,6 +15,7 @@ use super::error::{ApiError, ApiResult};
 use super::events::{EventChunks, build_event_response, finish_event};
 use super::extract::QueryString;
 use super::item_json::{write_json, write_key};
+use super::socket::SocketObserver;
 use super::state::ApiState;
 use super::types::{ChangeEvent, ChangesQuery};
 use crate::{Error, Subscription};
@@ -28,6 +30,7 @@ use crate::{Error, Subscription};
 )]
 pub(super) async fn stream_changes(
     State(state): State<ApiState>,
+    Extension(socket): Extension<SocketObserver>,
     headers: HeaderMap,
     QueryString(query): QueryString<ChangesQuery>,
 ) -> ApiResult<impl IntoResponse> {
@@ -40,10 +43,13 @@ pub(super) async fn stream_changes(
         is_following: query.follow.unwrap_or(true),
         stop: state.stop,
     };
-    Ok(build_event_response(stream::unfold(source, async |mut source| {
-        let event = source.receive_change().await.transpose()?.map(|change| source.build_event(&change));
-        Some((event, source))
-    })))
+    Ok(build_event_response(
+        socket,
+        stream::unfold(source, async |mut source| {
+            let event = source.receive_change().await.transpose()?.map(|change| source.build_event(&change));
+            Some((event, source))
+        }),
+    ))
 }
 
 struct EventSource {

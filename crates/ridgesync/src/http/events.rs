@@ -10,6 +10,7 @@ use futures_util::{Stream, StreamExt, stream};
 
 use super::error::ApiResult;
 use super::item_json::write_json;
+use super::socket::{POLL_INTERVAL, SocketObserver};
 
 /// An idle stream gets a comment after this long.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
@@ -18,21 +19,34 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
 pub(super) type EventChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// Sends `events`. An error becomes an event of type `error`, and ends the stream.
+///
+/// Once the client's stream has ended, it gets a comment at once and after each [`POLL_INTERVAL`]. A closed socket
+/// answers that with a reset, which frees the descriptor and the source of `events`.
 pub(super) fn build_event_response(
+    socket: SocketObserver,
     events: impl Stream<Item = ApiResult<EventChunks>> + Send + 'static,
 ) -> Response {
-    let events = stream::unfold(Some(events.boxed()), async |events| {
-        let mut events = events?;
-        Some(match tokio::time::timeout(KEEP_ALIVE_INTERVAL, events.next()).await {
-            Ok(Some(Ok(event))) => (event, Some(events)),
-            Ok(Some(Err(error))) => {
-                let mut event = b"event: error\ndata: ".to_vec();
-                write_json(&mut event, &error.into_body());
-                (finish_event(event), None)
+    let events = stream::unfold(Some((events.boxed(), socket, false)), async |state| {
+        let (mut events, socket, mut has_input_ended) = state?;
+        let comment_interval = if has_input_ended { POLL_INTERVAL } else { KEEP_ALIVE_INTERVAL };
+        let event = tokio::select! {
+            biased;
+            event = events.next() => match event? {
+                Ok(event) => event,
+                Err(error) => {
+                    let mut event = b"event: error\ndata: ".to_vec();
+                    write_json(&mut event, &error.into_body());
+                    return Some((finish_event(event), None));
+                }
+            },
+            () = socket.wait_for_reset() => return None,
+            () = socket.wait_for_end_of_stream(), if !has_input_ended => {
+                has_input_ended = true;
+                finish_event(b":".into())
             }
-            Ok(None) => return None,
-            Err(_) => (finish_event(b":".into()), Some(events)),
-        })
+            () = tokio::time::sleep(comment_interval) => finish_event(b":".into()),
+        };
+        Some((event, Some((events, socket, has_input_ended))))
     });
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
     (headers, Body::from_stream(events.flat_map(stream_chunks))).into_response()

@@ -1,5 +1,6 @@
 //! Queries across boards, once or as server-sent events.
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header;
@@ -12,6 +13,7 @@ use super::events::{EventChunks, build_event_response, stream_chunks};
 use super::extract::JsonBody;
 use super::query_json::JsonChunks;
 use super::query_types::{QueryMessage, QueryRequest, QueryResponse};
+use super::socket::SocketObserver;
 use super::state::ApiState;
 use crate::Error;
 use crate::query::find_rows;
@@ -26,6 +28,7 @@ use crate::query::find_rows;
 )]
 pub(super) async fn run_query(
     State(ApiState { node, stop, .. }): State<ApiState>,
+    Extension(socket): Extension<SocketObserver>,
     JsonBody(request): JsonBody<QueryRequest>,
 ) -> ApiResult<Response> {
     let include_tags = request.include_tags;
@@ -50,5 +53,5 @@ pub(super) async fn run_query(
         };
         Some((event, (live_query, stop)))
     });
-    Ok(build_event_response(stream::iter([Ok(first_event)]).chain(later_events)))
+    Ok(build_event_response(socket, stream::iter([Ok(first_event)]).chain(later_events)))
 }

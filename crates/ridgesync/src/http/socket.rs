@@ -12,8 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
-/// Unread data keeps a socket readable, so the end of its stream is polled.
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// While unread data keeps a socket readable, the end of its stream is polled.
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Every response starts with these bytes, so they can precede its status.
 const RESPONSE_PREFIX: &[u8] = b"HTTP/1.";
@@ -57,6 +57,7 @@ impl SocketObserver {
     /// sends the first bytes of the response, which a closed socket answers with a reset.
     pub(super) async fn wait_for_close(&self) {
         let Some(socket) = self.0.upgrade() else { return std::future::pending().await };
+        tokio::time::sleep(POLL_INTERVAL).await;
         socket.wait_for_end_of_stream().await;
         let keep_alive = TcpKeepalive::new().with_time(KEEP_ALIVE_TIME);
         let _ = SockRef::from(&socket.stream).set_tcp_keepalive(&keep_alive);
@@ -66,16 +67,26 @@ impl SocketObserver {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+
+    /// Returns once the client has closed the connection or its sending side.
+    pub(super) async fn wait_for_end_of_stream(&self) {
+        let Some(socket) = self.0.upgrade() else { return std::future::pending().await };
+        socket.wait_for_end_of_stream().await;
+    }
+
+    /// Returns once the connection has failed, as it does after a write to a client that has closed it.
+    pub(super) async fn wait_for_reset(&self) {
+        let Some(socket) = self.0.upgrade() else { return std::future::pending().await };
+        let _ = socket.stream.ready(Interest::ERROR).await;
+    }
 }
 
 impl Socket {
     async fn wait_for_end_of_stream(&self) {
-        loop {
+        while self.stream.peek(&mut [0]).await.is_ok_and(|length| length > 0)
+            && self.stream.ready(Interest::READABLE).await.is_ok_and(|readiness| !readiness.is_read_closed())
+        {
             tokio::time::sleep(POLL_INTERVAL).await;
-            if !self.stream.ready(Interest::READABLE).await.is_ok_and(|readiness| !readiness.is_read_closed())
-            {
-                return;
-            }
         }
     }
 
