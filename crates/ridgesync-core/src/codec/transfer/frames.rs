@@ -55,7 +55,6 @@ pub struct TransferModel {
     board_gaps: NumberModel,
     is_last_segment: BitModel,
     has_room: BitModel,
-    knob: u32,
 }
 
 /// The models that are replaced with the [`SharedState`] when they exceed their memory limit.
@@ -114,7 +113,6 @@ impl TransferModel {
             board_gaps,
             is_last_segment,
             has_room,
-            knob: std::env::var("KNOB").map_or(0, |v| v.parse().unwrap()),
         }
     }
 
@@ -247,23 +245,7 @@ impl TransferModel {
             keys.start_board(board, &position.item, state);
             slots.start_board();
         }
-        let knob = self.knob;
-        if knob & 2 != 0 {
-            state.items.prefetch_items(sources.iter().map(|source| source.change.key()));
-        }
         keys.code(coder, (sources, is_last), state, key_list)?;
-        if knob & 1 != 0 {
-            state.dots.prefetch_candidates(sources.iter().flat_map(|source| {
-                let c = &source.change.content;
-                c.fields
-                    .iter()
-                    .map(|f| &f.stamp)
-                    .chain(c.absent.iter().map(|f| &f.stamp))
-                    .filter(|s| **s != c.created)
-                    .chain(source.change.locations.iter().map(|k| &k.stamp))
-                    .chain([&c.created])
-            }));
-        }
 
         let mut heads = std::mem::take(&mut key_list.heads);
         let mut order: Vec<usize> = (0..heads.len()).collect();

@@ -127,22 +127,6 @@ impl ItemTable {
         self.locations.reserve(item_count * 2);
     }
 
-    pub fn prefetch_items<'a>(&self, keys: impl Iterator<Item = ItemKey<'a>>) {
-        let hashes: Vec<u64> = keys.map(hash_key).collect();
-        let found: Vec<u32> = hashes.iter().filter_map(|hash| self.indices.get(hash).copied()).collect();
-        let read = |&index: &u32| {
-            let item = &self.items[index as usize];
-            let h = &item.history;
-            u64::from(self.ids.get(item.id.start as usize).copied().unwrap_or(0))
-                ^ h.created.to_bits()
-                ^ h.key_stamps.map_or(0, |s| s[0].to_bits() ^ s[1].to_bits())
-                ^ u64::from(h.open_arrival.is_some())
-                ^ self.get_registers(&h.registers).iter().fold(0, |s, r| s ^ r.stamp.to_bits())
-                ^ self.get_locations(&h.locations).first().map_or(0, |l| l.board.0)
-        };
-        std::hint::black_box(found.iter().fold(0, |sum, index| sum ^ read(index)));
-    }
-
     /// The item with `key`.
     #[inline]
     pub fn find(&self, key: ItemKey<'_>) -> Option<ItemIndex> {

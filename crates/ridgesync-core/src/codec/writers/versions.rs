@@ -110,24 +110,12 @@ impl DotModel {
             return Ok(());
         }
         coder.set_column(Column::VersionReferences);
-        match stamp.dot().or_else(|| self.find_item_dot(context.item, hash_time(*stamp))) {
-            Some(dot) if self.is_inherited.code(coder, source == Some(dot)) => {
-                *stamp = stamp.with_dot(Some(dot))
-            }
-            _ => *stamp = stamp.with_dot(self.code_dot(coder, (stamp, source), context, writers)?),
-        }
+        let dot = match stamp.dot().or_else(|| self.find_item_dot(context.item, hash_time(*stamp))) {
+            Some(dot) if self.is_inherited.code(coder, source == Some(dot)) => Some(dot),
+            _ => self.code_dot(coder, (stamp, source), context, writers)?,
+        };
+        *stamp = stamp.with_dot(dot);
         Ok(())
-    }
-
-    /// Loads into the CPU's cache what the searches for the candidates of `stamps` read.
-    pub fn prefetch_candidates<'a>(&self, stamps: impl Iterator<Item = &'a Stamp>) {
-        let mut times = SmallVec::<[u64; 256]>::new();
-        stamps.for_each(|stamp| times.push(stamp.to_bits()));
-        let read_index = |time| self.candidate_indices.get(time).copied().unwrap_or(NO_CANDIDATE);
-        let indices: SmallVec<[u32; 256]> = times.iter().map(read_index).collect();
-        let Some(last) = self.candidates.len().checked_sub(1) else { return };
-        let read_candidate = |index: &u32| self.candidates[last.min(*index as usize)].previous;
-        std::hint::black_box(indices.iter().fold(0, |sum, index| sum ^ read_candidate(index)));
     }
 
     /// Reserves memory for about `dot_count` dots.
@@ -146,7 +134,7 @@ impl DotModel {
                 self.add_candidate(dot, time, (item, board));
                 let points = self.points.entry(dot.writer.device()).or_default();
                 let wall_s = stamp.wall_s() as u32;
-                insert_point(points, count_points_until(points, wall_s), wall_s, dot);
+                insert_point(points, points.partition_point(|point| point.wall_s <= wall_s), wall_s, dot);
             }
         }
     }
@@ -224,7 +212,7 @@ impl DotModel {
         let (index, device) = writers.code_version_device(coder, source.writer.device(), counts, guess)?;
         self.previous_writer = Some((item, index));
         let points = self.points.entry(device).or_default();
-        let position = count_points_until(points, wall_s);
+        let position = points.partition_point(|point| point.wall_s <= wall_s);
         let neighbors = [position.wrapping_sub(1), position].map(|index| points.get(index).copied());
         let dot = self.positions.code(coder, (wall_s, source), neighbors, (writers, index))?;
         if !dot.is_valid() {
@@ -347,16 +335,6 @@ impl PositionModel {
         let (nearer, farther) = if is_lower_nearer { (lower, upper) } else { (upper, lower) };
         code_run(2, nearer).or_else(|| code_run(3, farther))
     }
-}
-
-/// The number of `points` up to `wall_s`. The cache misses of its first round overlap, unlike those of a binary search.
-#[inline]
-fn count_points_until(points: &[Point], wall_s: u32) -> usize {
-    let step = (points.len() / 24).max(4);
-    let block_count: usize =
-        points.iter().step_by(step).map(|point| usize::from(point.wall_s <= wall_s)).sum();
-    let start = block_count.saturating_sub(1) * step;
-    start + points[start..points.len().min(start + step)].partition_point(|point| point.wall_s <= wall_s)
 }
 
 /// Inserts the point of `dot` before `index`, which follows the last of `points` up to `wall_s`.
