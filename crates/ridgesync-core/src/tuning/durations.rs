@@ -123,6 +123,8 @@ define_durations! {
         /// A session with an open request loses its turn after this long and two round trips without a byte, which is
         /// more than the retransmission of a lost packet takes.
         stall_ms = 4_000, 2_000..=16_000;
+        /// A first catch-up that one archive has not started after this long is also requested from another.
+        queue_timeout_ms = 4_000, 1_000..=16_000;
         /// A waiting session keeps its position for this long after its last poll, or after the turn became free.
         waiter_lifetime_ms = 500, 100..=2_000;
         /// A local peer that has been silent for this long has left. It exceeds the keep-alive interval.

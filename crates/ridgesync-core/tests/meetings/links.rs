@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{
-    Context, DeviceId, Hub, MemoryStore, Progress, Session, SessionConfig, UnansweredProbe, Work,
+    Context, DeviceId, Hub, MemoryStore, PendingWork, Progress, Session, SessionConfig, UnansweredProbe, Work,
 };
 
 use crate::fleet::Fleet;
@@ -63,6 +63,10 @@ impl Link {
 
     pub fn allow_listener_work(&mut self, work: Option<Work>) {
         self.sessions[1].set_allowed_work(work);
+    }
+
+    pub fn get_listener_postponed_work(&self) -> Option<PendingWork> {
+        self.sessions[1].get_postponed_work()
     }
 
     pub fn get_listener_progress(&self) -> Progress {
@@ -156,7 +160,10 @@ impl Network {
                             true => session.poll_keep_alive(now),
                             false => {
                                 while session.encode_ahead(&context).unwrap() {}
-                                session.poll_transmit(&context).unwrap()
+                                let frame = session.poll_transmit(&context).unwrap();
+                                // As a node does while the session waits for a planner.
+                                let is_waiting = frame.is_none() && session.get_postponed_work().is_some();
+                                if is_waiting { session.poll_keep_alive(now) } else { frame }
                             }
                         };
                     }

@@ -1,5 +1,6 @@
 //! What an uplink carries, and how a device uses several.
 
+mod queues;
 mod stalls;
 
 use ridgesync_core::{ProtocolPath, SessionConfig};

@@ -181,6 +181,15 @@ impl Fetch {
         {
             return Ok(());
         }
+        // Shares of repairs precede the header while the request waits.
+        let is_last = matches!(response, Response::End { .. }) && !open.outcome.is_cancelled;
+        let is_header = matches!(response, Response::Steps(_) | Response::Transfer(_));
+        if stream == ACTIVE && (is_header || is_last) {
+            let is_first = inputs.hub.lock_scheduler().start_response(inputs.hub.id, inputs.now.monotonic_ms);
+            if is_header && !is_first {
+                open.discard_response(stream, channel);
+            }
+        }
         let had_data = open.has_data;
         open.receive_response((stream, response), inputs, peer, channel)?;
         self.has_backlog |= self.has_caught_up
@@ -255,7 +264,13 @@ impl Fetch {
         for index in [URGENT, RELAY, REPLACEMENT] {
             self.start_round(index, inputs, peer, channel);
             self.renew_round(index, inputs, peer);
-            if self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
+            // Relay data would share the link with the first catch-up, which another archive is sending.
+            let is_postponed = index != URGENT
+                && !self.has_caught_up
+                && self.is_peer_archive
+                && channel.link.is_uplink()
+                && self.awaited_turns[URGENT].is_some_and(|(stream, _)| stream == ACTIVE);
+            if !is_postponed && self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
                 requests.extend(self.list_requests(index, inputs, (peer, crew), channel));
             }
             self.has_finished[index] |= self.is_idle(index);
@@ -555,6 +570,9 @@ impl Fetch {
         channel: &mut Channel,
     ) {
         let now_ms = inputs.now.monotonic_ms;
+        // Several streams can need one turn, which the first cancellation releases.
+        let mut lost_kinds = Vec::from_iter(self.streams.keys().copied().map(get_turn_kind));
+        lost_kinds.retain(|kind| inputs.hub.lock_scheduler().has_lost_turn(inputs.hub.id, *kind, now_ms));
         for (stream, open) in self.streams.iter_mut().filter(|(_, open)| !open.outcome.is_cancelled) {
             let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.role().is_gateway();
             let is_unwanted = match *stream {
@@ -567,7 +585,7 @@ impl Fetch {
             };
             open.was_local = !channel.link.is_uplink();
             let kind = get_turn_kind(*stream);
-            if is_unwanted || inputs.hub.lock_scheduler().has_lost_turn(inputs.hub.id, kind, now_ms) {
+            if is_unwanted || lost_kinds.contains(&kind) {
                 // The turn is free, so that a repeated request waits for the other session.
                 inputs.hub.lock_scheduler().release_turn(inputs.hub.id, kind, now_ms);
             } else if is_obsolete(open, inputs.state, peer) {

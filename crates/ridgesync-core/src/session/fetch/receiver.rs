@@ -42,8 +42,8 @@ pub struct Outcome {
     pub is_cancelled: bool,
     /// Whether the cause of that is `cancellation::is_obsolete`.
     pub is_obsolete: bool,
-    /// Whether the rest of the response is discarded, since a frame could not be decoded.
-    is_undecodable: bool,
+    /// Whether the rest of the response is discarded, since a frame could not be decoded or another archive was first.
+    is_discarded: bool,
     pub is_stale: bool,
     /// The cut that the complete response reaches, and the boards that it serves.
     pub reached: Option<(DotSet, BoardSet)>,
@@ -81,6 +81,12 @@ impl OpenStream {
         }
     }
 
+    /// Cancels the stream, and ignores the responses that are on their way.
+    pub fn discard_response(&mut self, stream: Stream, channel: &mut Channel) {
+        self.outcome.is_discarded = true;
+        self.cancel(stream, channel);
+    }
+
     /// Whether the replica has dropped the state transfer that is arriving.
     pub fn has_lost_transfer(&self, state: &State) -> bool {
         matches!(self.receiver, Receiver::Transfer(_))
@@ -103,7 +109,7 @@ impl OpenStream {
             (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
             return Ok(());
         }
-        if self.outcome.is_undecodable {
+        if self.outcome.is_discarded {
             return Ok(());
         }
         let has_frame = response.get_frame().is_some();
@@ -121,8 +127,7 @@ impl OpenStream {
             Err(SessionError::Malformed(_)) if (has_frame && uses_dictionary) || is_shared_header => {
                 inputs.hub.lock_scheduler().is_dictionary_suspect = true;
                 inputs.hub.count_path(ProtocolPath::DictionaryFailed);
-                self.outcome.is_undecodable = true;
-                self.cancel(stream, channel);
+                self.discard_response(stream, channel);
                 Ok(())
             }
             result => result,

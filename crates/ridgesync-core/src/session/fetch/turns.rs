@@ -20,6 +20,10 @@ pub fn get_turn_kind(stream: Stream) -> TurnKind {
 pub fn take_turn(kind: TurnKind, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
     let now_ms = inputs.now.monotonic_ms;
     let mut scheduler = inputs.hub.lock_scheduler();
+    // Before that, a second request would repeat the upload.
+    if kind == TurnKind::Active && inputs.state.visible().is_subset(inputs.state.archived()) {
+        scheduler.share_queued_turn(inputs.hub.id, now_ms);
+    }
     let silence_start_ms =
         scheduler.find_holder_silence_ms(inputs.hub.id, kind).filter(|_| channel.link.is_uplink());
     let takeover_ms = silence_start_ms.map_or(0, |start_ms| {

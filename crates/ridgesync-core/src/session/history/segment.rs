@@ -174,6 +174,12 @@ impl Segment {
         boards.filter(move |(index, _)| is_touched(*index)).map(|(_, board)| *board)
     }
 
+    /// The number of kept slices on `boards`, and on all boards.
+    pub fn count_slices(&self, boards: &[BoardId]) -> (usize, usize) {
+        let indexes = boards.iter().filter_map(|board| self.index.boards.binary_search(board).ok());
+        (indexes.map(|index| self.index.get_slices(index).len()).sum(), self.index.slices.len())
+    }
+
     /// The entries in `ranges`, ascending.
     pub fn list_pieces<'a, 'b>(
         &'a self,

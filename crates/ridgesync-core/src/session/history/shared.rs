@@ -8,7 +8,7 @@ use super::{History, lock};
 use crate::causality::WriterIndices;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{DotRange, DotSet};
+use crate::{BoardId, DotRange, DotSet};
 
 /// Segments within this factor of each other's size are merged once there are this many.
 const MERGE_FACTOR: usize = 16;
@@ -94,6 +94,21 @@ impl SharedHistory {
         let get_segment =
             |cell: &Arc<SegmentCell>| lock(&cell.segment).clone().expect("fill_cell has read it");
         Ok(History { dots, segments: cells.iter().map(get_segment).collect(), indices })
+    }
+
+    /// The share of the loaded slices that are on `boards`. `None` until at least half of the entries have been read.
+    pub fn measure_share(&self, boards: Vec<BoardId>) -> Option<f64> {
+        let directory = lock(&self.directory);
+        let filled = Vec::from_iter(directory.records.iter().filter(|record| record.byte_count.is_some()));
+        let entry_count: usize = filled.iter().map(|record| record.cell.entry_count).sum();
+        if 2 * entry_count as u64 <= directory.dots.count_dots() {
+            return None;
+        }
+        let segments = Vec::from_iter(filled.iter().filter_map(|record| lock(&record.cell.segment).clone()));
+        drop(directory);
+        let counts = segments.iter().map(|segment| segment.count_slices(&boards));
+        let (count, total_count) = counts.fold((0, 0), |sums, counts| (sums.0 + counts.0, sums.1 + counts.1));
+        Some(count as f64 / total_count.max(1) as f64)
     }
 
     fn fill_cell(

@@ -81,13 +81,20 @@ impl Hub {
 
     /// On an archive, the earliest last meeting with another archive to which it has no complete, responsive session.
     pub fn find_archive_disconnection_s(&self, view: &View, now: Time) -> Option<u64> {
-        let contacts = view.is_archive().then(|| lock(&self.0.archive_contacts).clone())?;
-        let is_connected = |archive| {
-            contacts.values().any(|&(peer, received_ms)| {
-                peer == archive && now.monotonic_ms < received_ms + Session::MIN_REPORTED_SILENCE_MS
-            })
-        };
-        view.list_met_archives().filter(|&(archive, _)| !is_connected(archive)).map(|(_, met_s)| met_s).min()
+        let connected = view.is_archive().then(|| self.list_connected_archives(now))?;
+        let disconnected = view.list_met_archives().filter(|(archive, _)| !connected.contains(archive));
+        disconnected.map(|(_, met_s)| met_s).min()
+    }
+
+    /// The peers of this archive's complete, responsive sessions with other archives.
+    fn list_connected_archives(&self, now: Time) -> Vec<DeviceId> {
+        let is_responsive = |received_ms| now.monotonic_ms < received_ms + Session::MIN_REPORTED_SILENCE_MS;
+        let contacts = lock(&self.0.archive_contacts);
+        contacts
+            .values()
+            .filter(|(_, received_ms)| is_responsive(received_ms))
+            .map(|(peer, _)| *peer)
+            .collect()
     }
 
     pub(super) fn register(&self) -> Registration {
@@ -193,6 +200,10 @@ impl Registration {
 
     pub fn find_archive_disconnection_s(&self, view: &View, now: Time) -> Option<u64> {
         self.hub.find_archive_disconnection_s(view, now)
+    }
+
+    pub fn list_connected_archives(&self, now: Time) -> Vec<DeviceId> {
+        self.hub.list_connected_archives(now)
     }
 
     /// Changes this session's row in the scheduler, if it has one.

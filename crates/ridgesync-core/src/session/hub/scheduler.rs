@@ -36,6 +36,8 @@ pub struct LinkState {
     pub is_peer_behind: bool,
     /// In a live session with a tablet that is nearer to an archive, the entries below the relay floor of that path.
     pub upstream_floor_count: Option<u64>,
+    /// When this session's first response on the active boards began.
+    pub response_ms: Option<u64>,
     /// By [`TurnKind`].
     pub turns: [Turn; 5],
     /// On an uplink, this device's download.
@@ -54,6 +56,13 @@ pub struct LinkState {
     pub seen_claim_number: u32,
     /// and whether this device has fetched what the peer has announced.
     pub is_settled: bool,
+}
+
+impl LinkState {
+    /// Whether the turn `kind` would only be used to wait in an archive's queue for the first catch-up.
+    fn is_queued(&self, kind: TurnKind) -> bool {
+        kind == TurnKind::Active && self.is_uplink && self.is_peer_archive && self.response_ms.is_none()
+    }
 }
 
 /// Each priority class has a turn, so that a long download from one peer delays no more urgent one from another.
@@ -162,6 +171,37 @@ impl Scheduler {
         deadline_ms.map_or(Ok(is_taken_over), Err)
     }
 
+    /// Gives session `id` the turn `Active` beside its holders, if all of them have waited for `queue_timeout_ms` in other
+    /// archives' queues. The archive that starts first then serves this device, so none idles while another has a queue.
+    pub fn share_queued_turn(&mut self, id: u64, now_ms: u64) {
+        let kind = TurnKind::Active;
+        let list_starts =
+            || self.list_rivals(id, kind).filter_map(|(id, _)| self.get_turn_start_ms(id, kind));
+        let is_due = self.get_turn_start_ms(id, kind).is_none()
+            && list_starts()
+                .max()
+                .is_some_and(|start_ms| now_ms >= start_ms + self.durations.queue_timeout_ms)
+            && self.list_rivals(id, kind).all(|(id, _)| self.links[&id].is_queued(kind));
+        if let Some(link) = self.links.get_mut(&id).filter(|link| is_due && link.is_queued(kind)) {
+            link.turns[kind as usize] = Turn::Holding(now_ms);
+        }
+    }
+
+    /// Records that a response on the active boards begins in session `id`. Returns `false` if it has waited in an archive's
+    /// queue and another archive is sending: its header would replace that transfer.
+    pub fn start_response(&mut self, id: u64, now_ms: u64) -> bool {
+        let kind = TurnKind::Active;
+        let is_late = self.links.get(&id).is_some_and(|link| link.is_queued(kind))
+            && self
+                .list_rivals(id, kind)
+                .any(|(id, _)| self.rank_holder(id, kind, now_ms).is_some_and(|rank| !rank.0));
+        match is_late {
+            true => self.release_turn(id, kind, now_ms),
+            false => self.update_link(id, |link| _ = link.response_ms.get_or_insert(now_ms)),
+        }
+        !is_late
+    }
+
     /// The time since which session `id` has held the turn `kind`.
     pub fn get_turn_start_ms(&self, id: u64, kind: TurnKind) -> Option<u64> {
         if let Turn::Holding(start_ms) = self.links.get(&id)?.turns[kind as usize] {
@@ -192,21 +232,16 @@ impl Scheduler {
         }
     }
 
-    /// Whether session `id` holds the turn `kind` together with another session that has been receiving for longer.
+    /// Whether session `id` holds the turn `kind` together with another session that has been receiving for longer. One that
+    /// only waits in an archive's queue wins against none, and loses to all others.
     pub fn has_lost_turn(&self, id: u64, kind: TurnKind, now_ms: u64) -> bool {
-        let rank_holder = |(id, turn): (u64, Turn)| {
-            let (Turn::Holding(start_ms), (last_ms, streaming_since_ms)) = (turn, self.activity[&id]) else {
-                return None;
-            };
-            let is_streaming = last_ms > start_ms && now_ms < last_ms + self.durations.stall_ms;
-            is_streaming.then_some((streaming_since_ms.max(start_ms), id))
-        };
-        let own_rank = self.links.get(&id).and_then(|link| rank_holder((id, link.turns[kind as usize])));
-        own_rank
-            .is_some_and(|own| self.list_rivals(id, kind).filter_map(rank_holder).any(|other| other < own))
+        let mut ranks = self.list_rivals(id, kind).filter_map(|(id, _)| self.rank_holder(id, kind, now_ms));
+        self.rank_holder(id, kind, now_ms)
+            .is_some_and(|own| ranks.any(|other @ (is_queued, ..)| !is_queued && other < own))
     }
 
-    /// Whether an earlier session on an uplink to an archive is working, so that session `id` needs no pushes.
+    /// Whether an earlier session on an uplink to an archive is working, so that session `id` needs no pushes. Sessions are
+    /// ordered by their first responses, and until those by their ids.
     pub fn is_standby(&self, id: u64, now_ms: u64) -> bool {
         let is_archive_uplink = |link: &LinkState| link.is_uplink && link.is_peer_archive;
         let is_stalled = |id| {
@@ -215,11 +250,14 @@ impl Scheduler {
                     .is_some_and(|start_ms| now_ms >= self.get_stall_ms(id, start_ms))
             })
         };
+        let get_order = |id: u64| (self.links[&id].response_ms.unwrap_or(u64::MAX), id);
         self.links.get(&id).is_some_and(is_archive_uplink)
-            && self
-                .links
-                .range(..id)
-                .any(|(id, link)| is_archive_uplink(link) && !link.is_peer_behind && !is_stalled(*id))
+            && self.links.iter().any(|(other_id, link)| {
+                get_order(*other_id) < get_order(id)
+                    && is_archive_uplink(link)
+                    && !link.is_peer_behind
+                    && !is_stalled(*other_id)
+            })
     }
 
     /// This device's most advanced claim, with its number.
@@ -276,6 +314,14 @@ impl Scheduler {
         };
         let rivals = self.links.iter().filter(move |(other_id, link)| **other_id != id && is_rival(link));
         rivals.map(move |(id, link)| (*id, link.turns[kind as usize]))
+    }
+
+    /// If session `id` holds the turn `kind` and is receiving: whether it is queued, since when it receives, and `id`.
+    fn rank_holder(&self, id: u64, kind: TurnKind, now_ms: u64) -> Option<(bool, u64, u64)> {
+        let (start_ms, (last_ms, streaming_since_ms)) =
+            (self.get_turn_start_ms(id, kind)?, self.activity[&id]);
+        let is_streaming = last_ms > start_ms && now_ms < last_ms + self.durations.stall_ms;
+        is_streaming.then(|| (self.links[&id].is_queued(kind), streaming_since_ms.max(start_ms), id))
     }
 
     fn get_stall_ms(&self, id: u64, start_ms: u64) -> u64 {

@@ -5,6 +5,7 @@ mod catch_up;
 mod entries;
 mod memory;
 mod plan;
+mod queue_rank;
 mod repair_wait;
 mod repairs;
 mod reply;
@@ -55,6 +56,8 @@ pub(super) struct Serve {
     written_lengths: BTreeMap<Stream, usize>,
     /// The entries of an upload that continues after the inventory. The peer's first requests name them too.
     trailing_upload_dots: DotSet,
+    /// The rank of the last response on `ACTIVE`, if it was the peer's first catch-up and has left a rest.
+    unfinished_start_ms: Option<i64>,
     /// The boards of the open request on `SNAPSHOTS`.
     joining_boards: BoardSet,
 }
@@ -108,7 +111,7 @@ impl Serve {
     /// The first request, unless it is planned.
     pub fn get_requested_work(&self) -> Option<PendingWork> {
         let (_, reply) = self.replies.first_key_value().filter(|(_, reply)| !reply.is_planned())?;
-        Some(PendingWork { work: Work::CatchUp, start_ms: reply.start_ms })
+        Some(PendingWork { work: Work::CatchUp, start_ms: reply.rank.get_start_ms() })
     }
 
     pub fn receive_request(
@@ -121,10 +124,13 @@ impl Serve {
         if let (SNAPSHOTS, Request::Snapshots(request)) = (stream, &request) {
             self.joining_boards = request.boards.set.clone();
         }
-        let reply = Reply::new(request, inputs, peer, channel);
+        let mut reply = Reply::new(request, inputs, peer, channel);
+        if stream == ACTIVE {
+            self.unfinished_start_ms.take().into_iter().for_each(|start_ms| reply.rank.limit_start(start_ms));
+        }
         // The earlier streams are sent first, so they must start as early as this one should.
         for (_, earlier) in self.replies.range_mut(..stream).filter(|_| stream.is_urgent()) {
-            earlier.start_ms = earlier.start_ms.min(reply.start_ms);
+            earlier.rank.limit_start(reply.rank.get_start_ms());
         }
         match self.replies.insert(stream, reply) {
             Some(_) => {
@@ -259,6 +265,7 @@ impl Serve {
         let follows_unplanned =
             self.replies.range(..stream).any(|(earlier, reply)| *earlier != REFILL && !reply.is_planned());
         let reply = self.replies.get_mut(&stream).expect("the stream is open");
+        reply.update_rank(inputs);
         if reply.is_planned() || reply.peek_response().is_some() {
             return Ok(true);
         } else if follows_unplanned
@@ -348,6 +355,9 @@ impl Serve {
         let length = channel.output.len() - start_length;
         *self.written_lengths.entry(stream).or_default() += length;
         self.scheduler.record_write(stream, length);
+        if stream == ACTIVE && reply.has_ended() && !self.scheduler.has_completed(ACTIVE) {
+            self.unfinished_start_ms = Some(reply.rank.get_start_ms());
+        }
         if reply.has_ended() { self.remove_reply(stream)?.active_cut } else { None }
     }
 

@@ -6,6 +6,7 @@ use super::backlog::Backlog;
 use super::catch_up::plan_catch_up;
 use super::entries::{EntrySource, select_latest_entries};
 use super::memory::SelectionMemory;
+use super::queue_rank::QueueRank;
 use super::repair_wait::{CutLimit, RepairWait};
 use super::shared_transfer::Membership;
 use super::short_chains::list_short_chains;
@@ -13,16 +14,14 @@ use super::slices::SliceSource;
 use super::snapshots::{SnapshotSource, remove_cached_piece};
 use super::source::Source;
 use super::upload_wait::UploadWait;
-use crate::items::BoardState;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::{choose_split_length, split_response};
 use crate::session::config::SessionError;
 use crate::session::hub::Reservation;
 use crate::session::names::{encode_names, encode_renames};
 use crate::session::streams::UNARCHIVED;
-use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Snapshots, Stream};
+use crate::session::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use crate::session::work::{PendingWork, Work};
-use crate::state::State;
 use crate::store::StoreError;
 use crate::{BoardSet, Delivery, DotSet};
 
@@ -33,15 +32,11 @@ const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 /// whose entries then no longer count against `Tuning::max_planned_bytes`. Its frames beyond the usual limit do.
 const ACTIVE_ENCODE_AHEAD_LENGTH: usize = 4 << 20;
 
-/// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
-const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
-
 #[derive(Default)]
 pub struct Reply {
     /// Until it is planned.
     request: Option<Request>,
-    /// See [`PendingWork::start_ms`].
-    pub start_ms: i64,
+    pub rank: QueueRank,
     pub upload_wait: UploadWait,
     /// The whole entries that it sends, which no other response repeats.
     pub dots: DotSet,
@@ -78,18 +73,13 @@ struct SentCounts {
 
 impl Reply {
     pub fn new(request: Request, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
-        let (state, mut membership, mut entry_count) = (inputs.state, None, 0);
-        let link_ms = match &request {
-            Request::CatchUp(request) => {
-                membership = Membership::join_group(inputs, request, peer, channel);
-                entry_count = estimate_entry_count(request, state);
-                entry_count * ASSUMED_LINK_MS.0 / 1_000
-            }
-            Request::Snapshots(request) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
-            _ => 0,
+        let membership = match &request {
+            Request::CatchUp(request) => Membership::join_group(inputs, request, peer, channel),
+            _ => None,
         };
         let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
-        let start_ms = since_ms as i64 - link_ms.min(inputs.get_tuning().serve.max_head_start_ms) as i64;
+        let rank = QueueRank::new(&request, since_ms, inputs);
+        let entry_count = rank.entry_count;
         // The leading part of an upload precedes the first request.
         let (start_offset, start_count) = if peer.is_uploading {
             (0, 0)
@@ -98,7 +88,7 @@ impl Reply {
         };
         let upload_wait =
             UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, start_count, entry_count };
-        Self { request: Some(request), start_ms, upload_wait, membership, ..Self::default() }
+        Self { request: Some(request), rank, upload_wait, membership, ..Self::default() }
     }
 
     /// A response without a request, which sends the whole entries `dots`.
@@ -221,12 +211,23 @@ impl Reply {
         Ok(())
     }
 
+    /// See [`QueueRank::update_rank`].
+    pub fn update_rank(&mut self, inputs: &Inputs<'_>) {
+        if let Some(Request::CatchUp(request)) = &self.request {
+            self.rank.update_rank(request, inputs);
+        }
+    }
+
     pub fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> PendingWork {
         let work = match &self.request {
             _ if inputs.config.is_peer_archive => Work::Continuation,
             _ if stream == UNARCHIVED && !inputs.state.role().is_archive() => Work::Update,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
+            // A mate's session has encoded the transfer, and the other archive must not repeat that.
+            Some(_) if self.membership.as_ref().is_some_and(|member| member.group.is_closed()) => {
+                Work::Continuation
+            }
             Some(Request::CatchUp(request)) if is_peer_current => match &request.purpose {
                 // Snapshots that have been sent wait for these.
                 Purpose::Gaps => Work::Continuation,
@@ -235,7 +236,7 @@ impl Reply {
             },
             Some(_) => Work::CatchUp,
         };
-        PendingWork { work, start_ms: self.start_ms }
+        PendingWork { work, start_ms: self.rank.get_start_ms() }
     }
 
     /// Whether it is an unplanned catch-up from a cut with entries that this device does not show.
@@ -421,26 +422,6 @@ impl Reply {
 fn postpone_request(interval_ms: u64, inputs: &Inputs<'_>, channel: &mut Channel) {
     channel.link.report_postponement(inputs.now.monotonic_ms);
     channel.wait_until(inputs.now.monotonic_ms + interval_ms, inputs.now);
-}
-
-/// About how many archived entries the response to `request` stands for, or its rest if it resumes a transfer.
-///
-/// A long one weighs each board by its slots, since every task that has passed through a busy board has left one.
-fn estimate_entry_count(request: &CatchUp, state: &State) -> u64 {
-    let missing_count = state.archived().difference(&request.from).count_dots();
-    let share = match &request.purpose {
-        Purpose::Active(active) if missing_count >= state.settings().tuning.min_long_span => {
-            let first_board = active.resumption.as_ref().map(|(_, position)| position.board);
-            let scope = request.scope.union(&active.crew_scope);
-            let boards = scope.iter().filter(|board| Some(*board) >= first_board);
-            let slot_count: usize =
-                boards.filter_map(|board| Some(state.boards().get(&board)?.slot_count())).sum();
-            slot_count as f64
-                / state.boards().values().map(BoardState::slot_count).sum::<usize>().max(1) as f64
-        }
-        _ => request.scope.len() as f64 / state.active().len().max(1) as f64,
-    };
-    (missing_count as f64 * share.min(1.0)) as u64
 }
 
 /// The length of the entries or slots in `response`.
