@@ -29,6 +29,9 @@ const RELAY_SCENARIO: &str = r#"{"type":"scenario","name":"relay","duration_s":1
 {"type":"meeting","at":60,"duration_s":30,"link":"satellite","devices":["reader","hq"]}
 "#;
 
+/// Plays a scenario that ends before all devices have met the archive.
+const UNSETTLED_RUN: &str = "fleet run scenario.jsonl --report report.json --allow-skipped-checks";
+
 /// Returns a directory that holds `scenario.jsonl` and an empty `tmp`.
 fn create_directory(scenario: &str) -> TempDir {
     let directory = TempDir::new().unwrap();
@@ -74,7 +77,7 @@ fn demo_checks_five_promises_and_cleans_up() {
 #[test]
 fn run_reports_a_relay_a_catch_up_and_a_join_and_cleans_up() {
     let directory = create_directory(RELAY_SCENARIO);
-    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    expect_success(&mut parse_command(directory.path(), UNSETTLED_RUN));
     let report = read_passing_report(directory.path());
     assert_eq!(report["delay_s"], report["lower_bound_delay_s"]);
     assert_eq!(report["catch_up_s"]["count"], 1);
@@ -84,10 +87,27 @@ fn run_reports_a_relay_a_catch_up_and_a_join_and_cleans_up() {
 }
 
 #[test]
+fn run_fails_if_a_device_is_not_settled_or_task_placement_is_not_checked() {
+    let without_archive = RELAY_SCENARIO.replace(r#","archive":true"#, "");
+    for (scenario, expected) in [
+        (RELAY_SCENARIO, "live_device_count is 4, expected 4; is_task_placement_checked is true"),
+        (&without_archive, "is_task_placement_checked is false"),
+    ] {
+        let directory = create_directory(scenario);
+        for command in ["run", "simulate"] {
+            let line = format!("fleet {command} scenario.jsonl --report report.json");
+            let error = expect_failure(&mut parse_command(directory.path(), &line));
+            assert!(error.contains("checks were skipped") && error.contains(expected), "{error}");
+            read_passing_report(directory.path());
+        }
+    }
+}
+
+#[test]
 fn meeting_carries_no_more_than_its_duration_and_rate_allow() {
     let directory =
         create_directory(&RELAY_SCENARIO.replace(r#""bytes_per_s":20000"#, r#""bytes_per_s":10"#));
-    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    expect_success(&mut parse_command(directory.path(), UNSETTLED_RUN));
     let byte_count = read_passing_report(directory.path())["bytes_by_link"]["satellite"].as_u64().unwrap();
     assert!((250..=300).contains(&byte_count), "{byte_count}");
 }
@@ -123,6 +143,29 @@ fn relayed_ending_settles_every_device() {
 }
 
 #[test]
+fn relayed_ending_settles_every_survivor_of_faults_with_overlapping_sessions() {
+    let directory = create_directory("");
+    let options = "--tablets 8 --tablets-per-crew 2 --hours 24 --items-per-board 8 --boards 12 --archives 2 \
+                   --couriers 1 --faults-per-day 8 --final-relays";
+    expect_success(&mut parse_command(
+        directory.path(),
+        &format!("fleet generate {options} -o scenario.jsonl"),
+    ));
+    let line =
+        "fleet run scenario.jsonl --reorder-window-s 600 --session-log sessions.jsonl --report report.json";
+    expect_success(&mut parse_command(directory.path(), line));
+    let report = read_passing_report(directory.path());
+    assert!(report["live_device_count"].as_u64().unwrap() < 11, "{report}");
+    assert_eq!(report["settled_device_count"], report["live_device_count"]);
+
+    let sessions = fs::read_to_string(directory.path().join("sessions.jsonl")).unwrap();
+    let parse_bytes = |line: &str| serde_json::from_str::<Value>(line).unwrap()["bytes"].as_u64().unwrap();
+    let link_bytes =
+        report["bytes_by_link"].as_object().unwrap().values().map(|bytes| bytes.as_u64().unwrap());
+    assert_eq!(sessions.lines().map(parse_bytes).sum::<u64>(), link_bytes.sum::<u64>());
+}
+
+#[test]
 fn real_time_run_delivers_a_write_over_a_live_session() {
     let declarations = RELAY_SCENARIO.lines().take(9).collect::<Vec<_>>().join("\n").replace(":100}", ":8}");
     let directory = create_directory(&format!(
@@ -132,7 +175,7 @@ fn real_time_run_delivers_a_write_over_a_live_session() {
     ));
     expect_success(&mut parse_command(
         directory.path(),
-        "fleet run scenario.jsonl --real-time --report report.json",
+        "fleet run scenario.jsonl --real-time --report report.json --allow-skipped-checks",
     ));
     assert_eq!(read_passing_report(directory.path())["delay_s"]["count"], 1);
 }
@@ -164,10 +207,10 @@ fn shards_give_the_same_delays_as_one_machine() {
     });
     expect_success(&mut parse_command(
         directory,
-        "fleet check scenario.jsonl histories --report report.json",
+        "fleet check scenario.jsonl histories --report report.json --allow-skipped-checks",
     ));
     let sharded = read_passing_report(directory);
-    expect_success(&mut parse_command(directory, "fleet run scenario.jsonl --report report.json"));
+    expect_success(&mut parse_command(directory, UNSETTLED_RUN));
     assert_eq!(sharded["delay_s"], read_passing_report(directory)["delay_s"]);
     assert_eq!(sharded["delay_s"]["count"], 2);
 }
@@ -216,8 +259,8 @@ fn sigterm_ends_a_run_with_its_history_and_without_temporary_files() {
     assert!(lines.any(|line| line.contains("the run was interrupted")));
     assert_eq!(runner.wait().unwrap().code(), Some(1));
     assert_eq!(count_temporary_files(directory), 0);
-    expect_success(&mut parse_command(
-        directory,
-        "fleet check scenario.jsonl histories --report report.json",
-    ));
+    let line = "fleet check scenario.jsonl histories";
+    let error = expect_failure(&mut parse_command(directory, line));
+    assert!(error.contains("live_device_count is 0, expected 4"), "{error}");
+    expect_success(&mut parse_command(directory, &format!("{line} --allow-skipped-checks")));
 }

@@ -19,6 +19,8 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
+/// With --final-relays, all visits of a round overlap, so each device gets what the others upload.
+const FINAL_VISIT_DURATION_S: f64 = HOUR_S / 2.0;
 /// Up to this many tablets, the second round of the final phase has only short catch-ups.
 const MAX_TWO_ROUND_TABLET_COUNT: usize = 100;
 const MAX_OUTAGE_HOURS: f64 = 12.0;
@@ -38,7 +40,7 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
             .find(is_destruction)
             .map_or(f64::INFINITY, |event| event.at)
     };
-    let destroyed_at = layout.headquarters().map(find_destruction).collect();
+    let destroyed_at = (0..layout.couriers().end).map(find_destruction).collect();
     let mut schedule = Schedule { options, layout, destroyed_at, events: Vec::new() };
     for crew in 0..schedule.layout.crew_count() {
         let random = &mut create_random(options.seed, Stream::CrewMeetings, crew);
@@ -66,7 +68,7 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
 struct Schedule<'a> {
     options: &'a GenerateOptions,
     layout: &'a Layout<'a>,
-    /// When a fault destroys each device of headquarters.
+    /// When a fault destroys each device.
     destroyed_at: Vec<f64>,
     events: Vec<Event>,
 }
@@ -212,36 +214,44 @@ impl Schedule<'_> {
         end_s
     }
 
-    /// Adds two rounds: an hour for each hop between the crews and the archives, and one in which every device
-    /// meets an archive. Returns the end of the last.
+    /// Adds rounds that end with an hour in which every device meets an archive. Before that, the first round has an
+    /// hour for each hop between the crews and the archives. Returns the end of the last.
     fn add_relayed_final_phase(&mut self) -> f64 {
         let layout = self.layout;
-        let crews: Vec<Vec<usize>> =
-            (0..layout.crew_count()).map(|crew| layout.get_crew_tablets(crew).collect()).collect();
+        let list_survivors = |devices: Range<usize>| -> Vec<usize> {
+            devices.filter(|&device| self.destroyed_at[device].is_infinite()).collect()
+        };
+        let crews: Vec<_> =
+            (0..layout.crew_count()).map(|crew| list_survivors(layout.get_crew_tablets(crew))).collect();
         let mut divisions: Vec<Vec<usize>> = (0..crews.len())
-            .map(|crew| layout.get_division_crews(crew).map(|crew| crews[crew][0]).collect())
+            .map(|crew| {
+                layout.get_division_crews(crew).filter_map(|crew| crews[crew].first().copied()).collect()
+            })
             .collect();
         divisions.dedup();
-        let visit = |(index, device)| vec![device, index % layout.headquarters().len()];
-        let visits = divisions.iter().map(|division| division[0]).enumerate().map(visit).collect();
-        let archives = vec![layout.headquarters().collect()];
+        let archives = vec![list_survivors(layout.headquarters())];
+        let visit = |(index, device)| vec![device, archives[0][index % archives[0].len()]];
+        // Gateways and couriers can have the last copy of a destroyed or wiped tablet's entries.
+        let relays = list_survivors(layout.tablets().end..layout.couriers().end);
+        let leads = divisions.iter().filter_map(|division| division.first().copied());
+        let visits = relays.into_iter().chain(leads).enumerate().map(visit).collect();
         // The archives meet twice, since each repairs the conflicts that the first meeting brings.
-        let upward_hops = [&crews, &divisions, &visits, &archives, &archives];
+        let hops = [&crews, &divisions, &visits, &archives, &archives, &visits, &divisions, &crews];
         // In order of declaration, the visitors of one moment would all run on one shard.
-        let random = &mut create_random(self.options.seed, Stream::FinalVisits, 0);
-        let visitors = draw_devices(random, layout.tablets().start..layout.couriers().end, usize::MAX);
-        let interval_s = (HOUR_S - FINAL_MEETING_DURATION_S) / visitors.len() as f64;
+        let mut visitors = list_survivors(layout.tablets().start..layout.couriers().end);
+        visitors.shuffle(&mut create_random(self.options.seed, Stream::FinalVisits, 0));
+        let interval_s = (HOUR_S - FINAL_VISIT_DURATION_S) / visitors.len() as f64;
         // The last meetings of the active phase end within this hour.
         let mut at = self.options.active_duration_s() + HOUR_S;
-        // The second round spreads the repairs that tablets write in the first.
-        for downward_hops in [&[&visits, &divisions, &crews][..], &[]] {
-            for groups in upward_hops.iter().chain(downward_hops) {
+        for round in 0..self.options.final_rounds {
+            // Later rounds spread only repairs, which each device has given to an archive itself.
+            for groups in if round == 0 { &hops[..] } else { &hops[3..5] } {
                 groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
                 at += HOUR_S;
             }
             for (index, &device) in visitors.iter().enumerate() {
                 let start_s = at + index as f64 * interval_s;
-                self.add_meeting(start_s, FINAL_MEETING_DURATION_S, WIFI, visit((index, device)));
+                self.add_meeting(start_s, FINAL_VISIT_DURATION_S, WIFI, visit((index, device)));
             }
             at += HOUR_S;
         }

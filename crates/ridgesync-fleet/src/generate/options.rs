@@ -138,8 +138,8 @@ pub struct GenerateOptions {
     /// In the final phase, let one tablet of every five crews carry their data to headquarters and back.
     ///
     /// Headquarters then sends the fleet's history to a twenty-fifth of the tablets, which lets `fleet run`
-    /// finish with thousands. It is off because it needs relays without faults. See journal/decisions/fleet-runs.md.
-    #[arg(long, conflicts_with_all = ["faults_per_day", "relay_budget_bytes"])]
+    /// finish with thousands. It is off because a small fleet ends sooner without. See journal/decisions/fleet-runs.md.
+    #[arg(long)]
     pub final_relays: bool,
     /// In the final phase, let tablets reach headquarters over an uplink of 125,000 B/s instead of Wi-Fi.
     ///
@@ -151,7 +151,8 @@ pub struct GenerateOptions {
     /// every second crew meets only couriers, and they meet only the gateways.
     #[arg(long, conflicts_with = "final_relays")]
     pub relays_only: bool,
-    /// With --relays-only: how often the relays travel to headquarters and back in the final phase.
+    /// With --relays-only: how often the relays travel to headquarters and back in the final phase. With
+    /// --final-relays: how often each device meets an archive.
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     pub final_rounds: usize,
     /// Repeat the final phase after this many days without writes or meetings.

@@ -23,7 +23,7 @@ use crate::scenario::Scenario;
 
 const DAY_S: f64 = 86_400.0;
 
-/// Where to write a report.
+/// Where to write a report, and how to judge it.
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct ReportArguments {
     /// Write the report as JSON to this file.
@@ -32,6 +32,9 @@ pub struct ReportArguments {
     /// Write the report as one self-contained page with plots to this file.
     #[arg(long, value_name = "FILE.html")]
     pub html: Option<PathBuf>,
+    /// Succeed although convergence or task placement could not be checked, as in a scenario without final meetings.
+    #[arg(long)]
+    pub allow_skipped_checks: bool,
 }
 
 /// The verdict on a run, and its figures. docs/internals/tools.md describes each field.
@@ -41,6 +44,8 @@ pub struct Report {
     pub scenario: String,
     /// The scenario's length.
     pub duration_s: f64,
+    /// The devices that the scenario leaves running. Each must have a final read.
+    pub expected_live_device_count: usize,
     /// The number of violated promises.
     pub violation_count: u64,
     /// The earliest of them.
@@ -157,7 +162,8 @@ impl ReportArguments {
         if let Some(path) = &self.html {
             write_file(path, report.to_html())?;
         }
-        report.ensure_success()
+        report.ensure_success()?;
+        if self.allow_skipped_checks { Ok(()) } else { report.ensure_no_skipped_check() }
     }
 }
 
@@ -186,6 +192,11 @@ impl Report {
         Self {
             scenario: scenario.name.clone(),
             duration_s: scenario.duration_s,
+            expected_live_device_count: scenario
+                .list_downtimes()
+                .iter()
+                .filter(|intervals| intervals.iter().all(|interval| interval.end <= scenario.duration_s))
+                .count(),
             violation_count,
             violations,
             ending,
@@ -228,6 +239,19 @@ impl Report {
         ensure!(
             violation_count == 0 && undelivered_count == 0,
             "violation_count is {violation_count} and undelivered_count is {undelivered_count}; the first: {first}"
+        );
+        Ok(())
+    }
+
+    /// Fails unless each device that the scenario leaves running is settled, and task placement was checked.
+    pub fn ensure_no_skipped_check(&self) -> Result<()> {
+        let Ending { live_device_count, settled_device_count, is_task_placement_checked, .. } = self.ending;
+        let expected_count = self.expected_live_device_count;
+        ensure!(
+            settled_device_count >= expected_count.max(live_device_count) && is_task_placement_checked,
+            "checks were skipped: settled_device_count is {settled_device_count} and live_device_count is \
+             {live_device_count}, expected {expected_count}; is_task_placement_checked is {is_task_placement_checked}. \
+             End the scenario with more meetings, or give --allow-skipped-checks"
         );
         Ok(())
     }

@@ -18,8 +18,8 @@ pub struct RunArguments {
     /// Leave each link's rate and delay to the network. Meetings are still counted and cut.
     #[arg(long, requires = "real_time")]
     pub unshaped: bool,
-    /// Let an archive overlap a session on a slow link with others up to this many scenario seconds away, and a
-    /// gateway or courier its sessions with tablets.
+    /// Let an archive overlap a session on a slow link or with a courier with others up to this many scenario seconds
+    /// away, a gateway or courier its sessions with tablets, and a tablet the sessions of one meeting.
     ///
     /// A fleet of thousands then runs several times faster, and a delay can be wrong by this much. The
     /// default, 0, keeps the schedule's exact order. See journal/decisions/fleet-runs.md.
@@ -37,6 +37,9 @@ pub struct RunArguments {
     /// Write each device's peak memory, CPU time and disk use to this JSON Lines file.
     #[arg(long, value_name = "FILE")]
     pub usage: Option<PathBuf>,
+    /// Write the times and bytes of each session that this shard dials to this JSON Lines file.
+    #[arg(long, value_name = "FILE", conflicts_with = "real_time")]
+    pub session_log: Option<PathBuf>,
     /// Continue without a node once it has not answered for this long.
     #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     pub timeout_s: u32,

@@ -9,13 +9,16 @@ use parking_lot::Mutex;
 use ridgesync::http::client::Client;
 
 use super::LinkConditions;
+use super::clock::read_unix_time_s;
 use super::device::{Device, abandon_on_error};
 use super::fleet::{Fleet, find_current_point};
 use super::plan::Step;
+use super::session_log::SessionRecord;
 use super::signals::Stage;
 use crate::history::CatchUp;
 
-/// Below this rate a node would measure a link as an uplink. Compressed time does not pace links, so it declares that.
+/// Below this rate a node would measure a link as an uplink. Compressed time does not pace links, so a measurement would
+/// show only the machine's load, and the runner declares each link's class.
 const MIN_LOCAL_BYTES_PER_S: f64 = 131_072.0;
 /// The TCP and TLS handshakes, and the first request.
 const ROUND_TRIPS_BEFORE_DATA: f64 = 3.0;
@@ -39,7 +42,8 @@ pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) ->
         let mut unfinished = VecDeque::new();
         for &(at, step) in &fleet.plan.steps[index] {
             fleet.failures.check_abort()?;
-            let is_concurrent = matches!(step, Step::Session(_)) && !player.is_tablet(index);
+            let is_concurrent = matches!(step, Step::Session(_))
+                && (!player.is_tablet(index) || fleet.arguments.reorder_window_s > 0);
             let kept_count =
                 if is_concurrent { usize::from(fleet.arguments.archive_sessions) - 1 } else { 0 };
             player.wait_for_sessions(unfinished.drain(..unfinished.len().saturating_sub(kept_count)))?;
@@ -117,24 +121,33 @@ impl Player<'_, '_> {
         })
     }
 
-    /// Whether this archive or relay may run `later` before `earlier` has finished.
+    /// Whether this device may run `later` before `earlier` has finished.
     fn can_overlap(&self, earlier: usize, later: usize) -> bool {
         let plan = &self.fleet.plan;
         let (earlier_session, later_session) = (&plan.sessions[earlier], &plan.sessions[later]);
         let is_within_window =
             later_session.at - earlier_session.at < self.fleet.arguments.reorder_window_s.into();
         let has_same_peer = plan.get_contact(earlier).devices == plan.get_contact(later).devices;
+        if self.is_tablet(self.index) {
+            // Each pair of a meeting has its own sessions, so no data depends on their order.
+            let is_same_meeting = plan.get_contact(earlier).meeting == plan.get_contact(later).meeting;
+            return !has_same_peer && is_within_window && is_same_meeting;
+        }
         if self.fleet.is_relay[self.index] {
             let meets_tablet =
                 |session| plan.get_contact(session).devices.into_iter().any(|device| self.is_tablet(device));
             return !has_same_peer && is_within_window && meets_tablet(earlier) && meets_tablet(later);
         }
-        let is_slow = |session| self.is_slow(session);
+        let is_long = |session| {
+            let meets_relay =
+                plan.get_contact(session).devices.iter().any(|&device| self.fleet.is_relay[device]);
+            meets_relay || self.is_slow(session)
+        };
         // The plan gives a contact that opens beside another one a second session for what the first missed.
         let opens_beside =
             later_session.is_first && plan.get_contact(earlier).interval.end > later_session.at;
         let is_independent = opens_beside || !plan.is_receiver(earlier, self.index);
-        !has_same_peer && (is_independent || (is_within_window && (is_slow(earlier) || is_slow(later))))
+        !has_same_peer && (is_independent || (is_within_window && (is_long(earlier) || is_long(later))))
     }
 
     fn is_tablet(&self, device: usize) -> bool {
@@ -161,6 +174,8 @@ impl Player<'_, '_> {
         if !signals.wait_for((session, Stage::AcceptorReady), shard)? {
             return Ok(());
         }
+        let [dialer, acceptor] = contact.devices.map(|device| &self.fleet.scenario.devices[device].name);
+        let (at, start_s) = (planned.at, self.read_run_time_s());
         let (mut byte_count, mut attempt) = (0, 1);
         let current_point = loop {
             let byte_limit = Some(byte_limit - byte_count);
@@ -168,6 +183,7 @@ impl Player<'_, '_> {
             let proxy = self.fleet.start_proxy(contact, conditions)?;
             let mut request = self.fleet.create_sync_request(contact, &proxy);
             request.metered |= self.is_slow(session);
+            request.local = !request.metered;
             let result = client.sync_with_options(&request);
             let earlier_bytes = byte_count;
             byte_count += proxy.byte_count();
@@ -179,8 +195,6 @@ impl Player<'_, '_> {
                 Ok(report) => report.error.unwrap_or_default(),
                 Err(error) => error.to_string(),
             };
-            let [dialer, acceptor] = contact.devices.map(|device| &self.fleet.scenario.devices[device].name);
-            let at = planned.at;
             let failure = anyhow!(
                 "attempt {attempt} of {dialer:?} to sync with {acceptor:?} at {at:.0} s failed: {reason}"
             );
@@ -192,6 +206,14 @@ impl Player<'_, '_> {
             attempt += 1;
         };
         signals.send((session, Stage::LinkCut), shard)?;
+        self.fleet.session_log.append(&SessionRecord {
+            at,
+            dialer,
+            acceptor,
+            start_s,
+            duration_s: self.read_run_time_s() - start_s,
+            bytes: byte_count,
+        })?;
 
         self.add_spent_bytes(planned.contact, byte_count);
         let mut device = self.device.lock();
@@ -223,6 +245,10 @@ impl Player<'_, '_> {
             failures.sleep_until(Instant::now() + SESSION_END_POLL_INTERVAL)?;
         }
         Ok(())
+    }
+
+    fn read_run_time_s(&self) -> f64 {
+        read_unix_time_s() - self.fleet.start_wall_s as f64
     }
 
     /// Returns the new sum.

@@ -166,7 +166,7 @@ impl<'a> Device<'a> {
             }),
             EventKind::Join { board, .. } => self.change_replica_set(board, true),
             EventKind::Leave { board, .. } => self.change_replica_set(board, false),
-            EventKind::Fault { fault, .. } if !self.is_destroyed => self.inject_fault(fault),
+            EventKind::Fault { fault, .. } if !self.is_destroyed => self.inject_fault(fault, event_index),
             _ => Ok(()),
         }
     }
@@ -250,7 +250,7 @@ impl<'a> Device<'a> {
     }
 
     /// Every fault that stops the node is followed by a `Recover` step, except `Destroy`.
-    fn inject_fault(&mut self, fault: Fault) -> Result<()> {
+    fn inject_fault(&mut self, fault: Fault, event_index: usize) -> Result<()> {
         self.record_changes()?;
         let data_directory = self.fleet.directories.get_data_directory(self.index);
         let backup_directory = self.fleet.directories.get_backup_directory(self.index);
@@ -264,8 +264,10 @@ impl<'a> Device<'a> {
                 self.backup_replica_set = self.replica_set.clone();
                 // The files of a stopped process are consistent with each other, as after a crash.
                 self.pause_node()?;
-                copy_directory(&data_directory, &backup_directory)
-                    .context("cannot copy the data directory")?;
+                if self.is_backup_needed_after(event_index) {
+                    copy_directory(&data_directory, &backup_directory)
+                        .context("cannot copy the data directory")?;
+                }
                 if was_running {
                     self.recover()?;
                 }
@@ -273,6 +275,9 @@ impl<'a> Device<'a> {
             Fault::Restore => {
                 self.kill_node();
                 copy_directory(&backup_directory, &data_directory).context("cannot restore the backup")?;
+                if !self.is_backup_needed_after(event_index) {
+                    remove_directory(&backup_directory)?;
+                }
                 self.replica_set = self.backup_replica_set.clone();
                 self.next_disk = Some(Disk::Restored);
             }
@@ -291,6 +296,18 @@ impl<'a> Device<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the device has a restore after the event with `event_index`, and before its next backup.
+    fn is_backup_needed_after(&self, event_index: usize) -> bool {
+        let find_fault = |&(_, step): &(f64, Step)| match step {
+            Step::Event(index) if index > event_index => match self.fleet.scenario.events[index].kind {
+                EventKind::Fault { fault: fault @ (Fault::Backup | Fault::Restore), .. } => Some(fault),
+                _ => None,
+            },
+            _ => None,
+        };
+        self.fleet.plan.steps[self.index].iter().find_map(find_fault) == Some(Fault::Restore)
     }
 
     fn write_off_missing_entries(&mut self) -> Result<()> {

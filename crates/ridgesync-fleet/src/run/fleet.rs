@@ -16,6 +16,7 @@ use super::clock::Clock;
 use super::contacts::Contact;
 use super::failures::Failures;
 use super::plan::Plan;
+use super::session_log::SessionLog;
 use super::shards::Shards;
 use super::signals::Signals;
 use super::work_directory::Directories;
@@ -36,6 +37,7 @@ pub(super) struct Fleet {
     pub progress: Progress,
     pub catalog: Arc<Catalog>,
     pub history: Mutex<HistoryWriter>,
+    pub session_log: SessionLog,
     pub boards: BoardIds,
     pub executable: PathBuf,
     pub directories: Directories,

@@ -18,6 +18,7 @@ mod plan;
 mod process;
 mod proxy;
 mod real_time;
+mod session_log;
 mod set_up;
 mod shards;
 mod signals;

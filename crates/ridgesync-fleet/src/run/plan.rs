@@ -10,6 +10,10 @@ use std::collections::HashMap;
 use super::contacts::{Contact, list_contacts};
 use crate::scenario::{EventKind, Scenario};
 
+/// Two archives repair what they receive, and tablets must get those repairs. So an open contact between archives has a
+/// session at this interval, if either has new data.
+const ARCHIVE_SYNC_INTERVAL_S: f64 = 300.0;
+
 /// One `POST /v1/sync` on a contact.
 #[derive(Clone, Debug, PartialEq)]
 pub(super) struct PlannedSession {
@@ -64,8 +68,12 @@ impl Plan {
             let ends = intervals.iter().map(|interval| interval.end).filter(|end| end.is_finite());
             moments.extend(ends.map(|end| (end, Moment::Recover(device))));
         }
-        for (index, Contact { interval, .. }) in contacts.iter().enumerate() {
+        for (index, Contact { interval, devices, .. }) in contacts.iter().enumerate() {
             moments.extend([(interval.start, Moment::Open(index)), (interval.end, Moment::Close(index))]);
+            if devices.iter().all(|&device| scenario.devices[device].archive) {
+                let times = (1..).map(|count| interval.start + f64::from(count) * ARCHIVE_SYNC_INTERVAL_S);
+                moments.extend(times.take_while(|&at| at < interval.end).map(|at| (at, Moment::Sync(index))));
+            }
         }
         moments.sort_by(|left, right| left.0.total_cmp(&right.0).then(left.1.cmp(&right.1)));
 
@@ -91,6 +99,7 @@ impl Plan {
                 Moment::Event(index) => planner.add_event(index),
                 Moment::Recover(device) => planner.plan.steps[device].push((at, Step::Recover)),
                 Moment::Open(contact) => planner.open_contact(contact),
+                Moment::Sync(contact) => planner.sync_new_data(contact),
             }
         }
         planner.plan
@@ -114,6 +123,7 @@ enum Moment {
     Event(usize),
     Recover(usize),
     Open(usize),
+    Sync(usize),
 }
 
 /// A rate that contacts divide: a shared link's, or one meeting's.
@@ -170,13 +180,17 @@ impl Planner<'_> {
                 self.add_session(path_contact);
             }
         }
-        if self.has_data[contact] != [false; 2] {
-            self.add_session(contact);
-        }
+        self.sync_new_data(contact);
         for device in self.plan.contacts[contact].devices {
             self.open_contacts[device].retain(|&other| other != contact);
         }
         self.plan.capacities[contact].byte_count += self.update_medium(contact, -1);
+    }
+
+    fn sync_new_data(&mut self, contact: usize) {
+        if self.has_data[contact] != [false; 2] {
+            self.add_session(contact);
+        }
     }
 
     /// A breadth-first tree of the open contacts around both ends of `contact`, each with its far end.
@@ -281,6 +295,19 @@ mod tests {
             write.to_owned(),
         ]);
         assert_eq!(list_sessions(&plan)[3..6], [(50.0, [0, 1]), (50.0, [1, 2]), (50.0, [2, 3])]);
+    }
+
+    #[test]
+    fn archives_exchange_an_upload_before_their_meeting_ends() {
+        let plan = create_plan(&[
+            r#"{"type":"device","name":"hq-1","archive":true}"#.to_owned(),
+            r#"{"type":"device","name":"hq-2","archive":true}"#.to_owned(),
+            format_meeting(0, 1_000, "own", &["hq-1", "hq-2"]),
+            format_meeting(400, 10, "own", &["a", "hq-1"]),
+        ]);
+        let sessions = list_sessions(&plan).into_iter();
+        let times: Vec<_> = sessions.filter(|(_, devices)| *devices == [4, 5]).map(|(at, _)| at).collect();
+        assert_eq!(times, [0.0, 600.0]);
     }
 
     #[test]

@@ -18,6 +18,7 @@ use super::failures::Failures;
 use super::fleet::Fleet;
 use super::interrupts::replace_interrupted_run;
 use super::plan::Plan;
+use super::session_log::SessionLog;
 use super::shards::{Shards, read_hosts};
 use super::signals::Signals;
 use super::work_directory::Directories;
@@ -83,6 +84,7 @@ pub(super) fn create_fleet(
             None => OnceLock::new(),
         },
         start_wall_s,
+        session_log: SessionLog::create(arguments.session_log.as_deref())?,
         boards: BoardIds::new(board_ids),
         executable: std::env::current_exe().context("cannot find the ridgesync executable")?,
         listen_ports: scenario.devices.iter().map(|_| AtomicU16::new(0)).collect(),

@@ -157,7 +157,7 @@ fn format_commands(seed: u64, kind: TinyKind) -> String {
         draw_options(seed, kind);
     format!(
         "ridgesync fleet generate --tiny{} --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
-         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}{}{}",
+         --allow-skipped-checks --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}{}{}",
         match kind {
             TinyKind::Direct => "",
             TinyKind::RelaysOnly => " --relays-only",

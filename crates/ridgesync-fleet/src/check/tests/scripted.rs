@@ -133,7 +133,8 @@ fn the_command_merges_shards_and_names_a_missing_one() {
     let [scenario_path, report_path] =
         ["scenario.jsonl", "report.json"].map(|name| directory.path().join(name));
     scenario.write(&scenario_path).unwrap();
-    let output = ReportArguments { report: Some(report_path.clone()), html: None };
+    let output =
+        ReportArguments { report: Some(report_path.clone()), html: None, allow_skipped_checks: true };
     let arguments =
         CheckArguments { scenario: scenario_path, histories: vec![directory.path().into()], output };
     let segments = record_scenario(&scenario, &catalog, Defect::None);
