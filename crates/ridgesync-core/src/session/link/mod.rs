@@ -168,11 +168,11 @@ impl Link {
         }
     }
 
-    /// Whether the link has been measured as local, or is one of many with a short round trip, as on a camp's Wi-Fi.
+    /// Whether the link is declared or measured as local, or is one of many with a short round trip, as on a camp's Wi-Fi.
     pub fn is_known_local(&self) -> bool {
         let is_in_camp = self.local_link_count >= MIN_CAMP_LINK_COUNT
             && self.min_round_trip_ms <= self.durations.max_camp_round_trip_ms;
-        !self.is_uplink() && (self.measured.is_some() || is_in_camp)
+        !self.is_uplink() && (self.get_known_class().is_some() || is_in_camp)
     }
 
     pub fn declare_class(&mut self, class: DeclaredClass) {

@@ -148,6 +148,7 @@ fn one_pause_among_prompt_acknowledgements_does_not_make_a_local_link_an_uplink(
 fn a_declared_class_overrides_the_measurement_and_metered_overrides_local() {
     let mut link = create_link(true, 700);
     link.declare_class(DeclaredClass::Local);
+    assert!(link.is_known_local());
     send_frames(&mut link, &mut 0, (20_000, 700), false);
     assert!(!link.is_uplink() && !link.is_known_uplink());
     [DeclaredClass::Metered, DeclaredClass::Local].into_iter().for_each(|class| link.declare_class(class));
