@@ -78,7 +78,7 @@ impl<S: Store> Staging<S> {
     /// Makes the staged state the flushed one. Clients read `converted` in its place, if it is given.
     pub fn publish_state(&mut self, converted: Option<Arc<State>>) {
         self.state.prepare_view(&self.store, converted);
-        self.flushed = View(Arc::new(self.state.clone()), None);
+        self.flushed = View(self.state.create_immutable_copy(), None);
     }
 
     /// Returns to the last flush.

@@ -260,7 +260,8 @@ fn request_other_snapshots(context: &RequestContext<'_>) -> Option<Request> {
     };
     let blocked: BoardSet =
         state.snapshot_needs().find_blocked_snapshots().iter().filter(is_replaceable).collect();
-    let boards = blocked.union(&find_boards_without_custody(state));
+    // The stream `CUSTODY` has asked for the entries that these lack.
+    let boards = blocked.union(&state.snapshot_needs().find_boards_without_custody());
     let postponed = context.refreshed_boards.difference(&find_outdated_at_peer(context));
     let boards = boards.difference(context.deferred_boards);
     request_own_snapshots(context, boards.difference(&postponed))
@@ -402,18 +403,4 @@ fn request_unlisted_entries(context: &RequestContext<'_>) -> Option<Request> {
         covered: covered.into(),
         purpose: Purpose::Gaps,
     }))
-}
-
-/// The active boards whose staged snapshot includes unarchived entries that the log lacks. The stream `CUSTODY` has
-/// asked for those, and they may have been lost with the snapshot's holder.
-fn find_boards_without_custody(state: &State) -> BoardSet {
-    if !state.needs_rebase() {
-        return BoardSet::default();
-    }
-    let held = state.visible().union(state.archived()).union(state.whole());
-    let lacks_entries = |piece: &Piece| !state.snapshots().get_cut(piece).is_subset(&held);
-    let is_blocked = |board: &_| {
-        state.snapshots().get_staged(*board).is_some_and(|pieces| pieces.iter().any(lacks_entries))
-    };
-    state.active().iter().filter(is_blocked).collect()
 }

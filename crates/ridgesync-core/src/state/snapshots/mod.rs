@@ -1,6 +1,7 @@
 //! Snapshots of boards that are not shown from them: being joined, left, or carried for others.
 
 mod needs;
+mod view_cache;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,6 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::needs::SnapshotNeeds;
+use self::view_cache::ViewCache;
 use super::visibility::MAX_BOARD_HEAD_COUNT;
 use super::{BoardSource, Defect, State, StateImage};
 use crate::items::{BoardState, ItemKey};
@@ -94,6 +96,8 @@ pub(crate) struct Snapshots {
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
     index: Arc<OnceLock<StagedIndex>>,
+    #[serde(skip)]
+    view_cache: ViewCache,
 }
 
 /// The keys of [`Snapshots::staged`] as sets. A gateway has thousands, and each poll of a session needs them.

@@ -301,14 +301,35 @@ impl<'a> SnapshotNeeds<'a> {
 
     /// The visible cut joined with the cuts of the staged snapshots of the active boards.
     pub fn find_rebase_cut(&self) -> Cut {
-        self.state
-            .snapshots
-            .list_staged_cuts(self.state.active())
-            .fold(self.state.visible().clone(), |joined, cut| joined.join(cut))
+        let join_cuts = || {
+            let cuts = self.state.snapshots.list_staged_cuts(self.state.active());
+            cuts.fold(self.state.visible().clone(), |joined, cut| joined.join(cut))
+        };
+        self.state.snapshots.view_cache.get_or_compute(|results| &results.rebase_cut, join_cuts)
+    }
+
+    /// The active boards whose staged snapshot for a rebase includes unarchived entries that the log lacks. They may have
+    /// been lost with the snapshot's holder.
+    pub fn find_boards_without_custody(&self) -> BoardSet {
+        let state = self.state;
+        if !state.needs_rebase() {
+            return BoardSet::default();
+        }
+        let compare_cuts = || {
+            let held = state.visible().union(state.archived()).union(state.whole());
+            let groups = state.snapshots.group_by_cut(state.active());
+            BoardSet::union_all(groups.filter(|(cut, _)| !cut.is_subset(&held)).map(|(_, boards)| boards))
+        };
+        state.snapshots.view_cache.get_or_compute(|results| &results.boards_without_custody, compare_cuts)
     }
 
     /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
     pub fn find_blocked_snapshots(&self) -> BoardSet {
+        let compute = || self.compute_blocked_snapshots();
+        self.state.snapshots.view_cache.get_or_compute(|results| &results.blocked_boards, compute)
+    }
+
+    fn compute_blocked_snapshots(&self) -> BoardSet {
         let staged = self.list_needed_snapshots().intersection(self.state.snapshots.get_complete_boards());
         if staged.is_empty() {
             return staged;
