@@ -1,6 +1,6 @@
 # How `fleet run` plays a scenario
 
-As of release 0.4.0. [Test tools](../../docs/internals/tools.md) has the commands.
+As of release 0.4.0, with [later changes](whole-fleet-0.7.md). [Test tools](../../docs/internals/tools.md) has the commands.
 
 ## Compressed time and real time
 
