@@ -44,5 +44,5 @@ pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::{References, StreamContext};
 pub use transfer::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, MAX_PIECE_LENGTH, PieceSplitter, SlotPosition,
-    TransferContext, decode_bulk_piece, encode_bulk_piece,
+    TransferContext, TransferDictionary, decode_bulk_piece, encode_bulk_piece,
 };

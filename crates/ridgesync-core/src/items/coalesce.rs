@@ -4,17 +4,37 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
-    AbsentField, BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference,
+    AbsentField, BoardMap, BoardState, Difference, Effect, ItemKey, Location, SliceOperation, Slot,
+    SlotDifference,
 };
-use crate::types::board_slices::BoardSlices;
+use crate::types::board_slices::{BoardSlices, EntrySlice};
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
 
 /// All slots of a board are read in order if it has at most this many for each operation. Otherwise each is searched.
 const MAX_SCAN_FACTOR: usize = 4;
 
-/// An operation after whether its entry is in the run, and not later, and the stamp of that entry.
-type StampedOperation<'a> = (bool, Stamp, SliceOperation<'a>);
+/// The difference of a board is copied out of the reused buffer up to this length. A longer one takes the buffer.
+const MAX_COPIED_LENGTH: usize = 1 << 20;
+
+/// Computes a difference board by board.
+#[derive(Default)]
+pub(crate) struct Coalescer<'a> {
+    /// Those of the present board. A parsed operation would take ten times the memory.
+    operations: Vec<EncodedOperation<'a>>,
+    output: Vec<u8>,
+    pub difference: Difference,
+}
+
+struct EncodedOperation<'a> {
+    key: ItemKey<'a>,
+    /// They start with the operation.
+    bytes: &'a [u8],
+    stamp_bits: u64,
+    /// Whether its entry follows the run.
+    is_later: bool,
+    is_addition: bool,
+}
 
 /// The net effect of `entries`, which are in causal order, on those of their boards that `boards` has.
 ///
@@ -27,28 +47,56 @@ pub fn coalesce_entries<'a>(
     let mut entries = Vec::from_iter(entries);
     let run_length = entries.len();
     entries.extend(later_entries);
-    // The operations of each board overwrite those of the previous one.
-    let (mut difference, mut operations, mut output) = (Difference::new(), Vec::new(), Vec::new());
+    let mut coalescer = Coalescer::default();
     for (board, slices) in BoardSlices::new(&entries).list_boards() {
-        let Some(state) = boards.get(&board).filter(|_| slices[0].entry_index < run_length) else { continue };
-        let mut count = 0;
-        for slice in slices {
-            let mut reader = Reader::new(slice.operations);
-            while !reader.is_empty() {
-                operations.resize_with(operations.len().max(count + 1), StampedOperation::default);
-                let (is_in_run, stamp, operation) = &mut operations[count];
-                (*is_in_run, *stamp) = (slice.entry_index < run_length, slice.get_stamp());
-                if operation.read_in_place(&mut reader).is_err() {
-                    break;
-                }
-                count += 1;
-            }
-        }
-        output.clear();
-        coalesce_board(board, state, &operations[..count], &mut output);
-        difference.push((board, Bytes::copy_from_slice(&output)));
+        let Some(state) = boards.get(&board) else { continue };
+        slices.iter().for_each(|slice| coalescer.add_slice(slice, slice.entry_index >= run_length, |_| ()));
+        coalescer.finish_board(board, state);
     }
-    difference
+    coalescer.difference
+}
+
+impl<'a> Coalescer<'a> {
+    /// Adds a slice on the present board, and calls `visit` with its operations. Those of the run come in causal order.
+    #[inline]
+    pub fn add_slice(
+        &mut self,
+        slice: &EntrySlice<'a>,
+        is_later: bool,
+        mut visit: impl FnMut(&SliceOperation<'a>),
+    ) {
+        let (mut reader, mut operation) = (Reader::new(slice.operations), SliceOperation::default());
+        let (mut bytes, stamp_bits) = (slice.operations, slice.get_stamp().to_bits());
+        while !reader.is_empty() && operation.read_in_place(&mut reader).is_ok() {
+            let (key, is_addition) = (operation.key(), operation.effect.is_addition());
+            self.operations.push(EncodedOperation { key, bytes, stamp_bits, is_later, is_addition });
+            visit(&operation);
+            bytes = reader.remaining;
+        }
+    }
+
+    /// Appends the difference of `board`, whose `state` has applied all slices since the last call.
+    pub fn finish_board(&mut self, board: BoardId, state: &BoardState) {
+        if self.operations.iter().any(|operation| !operation.is_later) {
+            self.output.clear();
+            coalesce_board(board, state, &self.operations, &mut self.output);
+            let bytes = match self.output.len() {
+                ..=MAX_COPIED_LENGTH => Bytes::copy_from_slice(&self.output),
+                _ => std::mem::take(&mut self.output).into_boxed_slice().into(),
+            };
+            self.difference.push((board, bytes));
+        }
+        self.operations.clear();
+    }
+}
+
+impl<'a> EncodedOperation<'a> {
+    /// Overwrites `operation`, and returns the stamp of its entry.
+    #[inline]
+    fn parse_into(&self, operation: &mut SliceOperation<'a>) -> Stamp {
+        operation.read_in_place(&mut Reader::new(self.bytes)).expect("add_slice has parsed these bytes");
+        Stamp::from_bits(self.stamp_bits)
+    }
 }
 
 /// Reads the start of each slot. The cache misses of this loop overlap, unlike those of a loop that parses them.
@@ -66,7 +114,7 @@ impl BoardState {
 fn coalesce_board(
     board: BoardId,
     state: &BoardState,
-    operations: &[StampedOperation<'_>],
+    operations: &[EncodedOperation<'_>],
     output: &mut Vec<u8>,
 ) {
     let mut slots = state.is_scan_cheaper(operations.len()).then(|| {
@@ -74,9 +122,8 @@ fn coalesce_board(
         state.slots().map(|slot| (slot.key(), slot)).peekable()
     });
     let operations = sort_by_item_key(operations);
-    for operations in operations.chunk_by(|left, right| left.2.key() == right.2.key()) {
-        let (true, _, first) = operations[0] else { continue };
-        let key = first.key();
+    for operations in operations.chunk_by(|left, right| left.key == right.key) {
+        let &EncodedOperation { key, is_later: false, .. } = operations[0] else { continue };
         let slot = match &mut slots {
             Some(slots) => {
                 while slots.next_if(|(other, _)| *other < key).is_some() {}
@@ -88,21 +135,21 @@ fn coalesce_board(
     }
 }
 
-/// A stable sort. It compares 16 bytes of each id as a number, which seldom leaves a tie between different ids.
-fn sort_by_item_key<'a, 'b>(operations: &'a [StampedOperation<'b>]) -> Vec<&'a StampedOperation<'b>> {
+/// A stable sort by key, with the later operations of each last. It compares 16 bytes of each id as a number, which seldom leaves a tie between different ids.
+fn sort_by_item_key<'a, 'b>(operations: &'a [EncodedOperation<'b>]) -> Vec<&'a EncodedOperation<'b>> {
     let extract_prefix = |id: &[u8]| {
         let (mut bytes, length) = ([0; size_of::<u128>()], id.len().min(size_of::<u128>()));
         bytes[..length].copy_from_slice(&id[..length]);
         u128::from_be_bytes(bytes)
     };
-    let prefixes = operations.iter().map(|(.., operation)| extract_prefix(operation.item));
+    let prefixes = operations.iter().map(|operation| extract_prefix(operation.key.id));
     let mut order = Vec::from_iter(prefixes.zip(0usize..));
     order.sort_unstable();
     let mut sorted = Vec::with_capacity(order.len());
     for ties in order.chunk_by(|left, right| left.0 == right.0) {
         let start = sorted.len();
         sorted.extend(ties.iter().map(|&(_, index)| &operations[index]));
-        sorted[start..].sort_by_key(|(.., operation)| operation.key());
+        sorted[start..].sort_by_key(|operation| (operation.key, operation.is_later));
     }
     sorted
 }
@@ -111,21 +158,22 @@ fn sort_by_item_key<'a, 'b>(operations: &'a [StampedOperation<'b>]) -> Vec<&'a S
 fn coalesce_slot(
     board: BoardId,
     slot: Option<&Slot>,
-    operations: &[&StampedOperation<'_>],
+    operations: &[&EncodedOperation<'_>],
     output: &mut Vec<u8>,
 ) {
-    let mut counted = operations.iter().filter(|(.., operation)| !operation.effect.is_addition());
-    let mut base = slot.map(Slot::tallies).unwrap_or_default();
-    counted.clone().for_each(|(.., operation)| base.undo(&operation.effect));
-    let base_count = base.slice_count;
+    let (run, later) = operations.split_at(operations.partition_point(|operation| !operation.is_later));
+    let slice_count = operations.iter().filter(|operation| !operation.is_addition).count() as u64;
+    let base_count = slot.map_or(0, |slot| slot.tallies().slice_count).wrapping_sub(slice_count);
     let mut difference = SlotDifference { base_count, ..SlotDifference::default() };
     let change = &mut difference.change;
-    let first = &operations[0].2;
-    (change.id, change.birth, change.tallies.slice_count) = (first.item, first.birth, base_count);
+    let key = operations[0].key;
+    (change.id, change.birth, change.tallies.slice_count) = (key.id, key.birth, base_count);
     let (mut is_stated, mut settled) = (false, SmallVec::<[Location; 2]>::new());
     // As a departure would name it.
     let mut last_arrival = None;
-    for &&(_, stamp, ref operation) in operations.iter().take_while(|(is_in_run, ..)| *is_in_run) {
+    let operation = &mut SliceOperation::default();
+    for encoded in run {
+        let stamp = encoded.parse_into(operation);
         match &operation.effect {
             Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_located(board),
             Effect::Repair { locations, .. } => {
@@ -145,7 +193,7 @@ fn coalesce_slot(
     }
     change.tallies.slice_count = change.tallies.slice_count.wrapping_sub(base_count);
     // Without later slices, the sender's own flag is exact.
-    if !change.locations.is_empty() && counted.all(|(is_in_run, ..)| *is_in_run) {
+    if !change.locations.is_empty() && later.iter().all(|operation| operation.is_addition) {
         is_stated = slot.is_some_and(|slot| !slot.is_due());
     }
     change.is_due = !is_stated;
@@ -162,15 +210,16 @@ fn coalesce_slot(
         change.locations.retain(|key| key.board != Some(board));
     }
     if let Some(slot) = slot.filter(|_| !change.locations.is_empty()) {
-        let later = operations.iter().filter(|(is_in_run, ..)| !is_in_run);
         let is_later_move = |stamp| {
-            later.clone().any(|(_, entry_stamp, operation)| {
-                operation.is_move_to(board) && operation.get_stamp(*entry_stamp) == stamp
+            later.iter().any(|encoded| {
+                let mut operation = SliceOperation::default();
+                let entry_stamp = encoded.parse_into(&mut operation);
+                operation.is_move_to(board) && operation.get_stamp(entry_stamp) == stamp
             })
         };
         change.lost_moves.finish_run(
             &slot.parse_lost_moves(board),
-            last_arrival.filter(|_| later.clone().next().is_some()),
+            last_arrival.filter(|_| !later.is_empty()),
             is_later_move,
         );
     }

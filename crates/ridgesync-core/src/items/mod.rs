@@ -62,7 +62,7 @@ pub(crate) use board::strip_suffix;
 pub use board::{BoardMap, BoardState, apply_entry};
 pub(crate) use chunk::SlotFilter;
 pub use coalesce::coalesce_entries;
-pub(crate) use coalesce::prefetch_slots;
+pub(crate) use coalesce::{Coalescer, prefetch_slots};
 pub use compression::SlotEviction;
 pub(crate) use content::compare_names;
 pub use content::{AbsentField, Content, Register};

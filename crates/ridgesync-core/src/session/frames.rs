@@ -8,7 +8,7 @@ use super::sets::Encoding;
 use super::wire::Frame;
 use crate::codec::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, References, SlotPosition,
-    TransferContext, decode_bulk_piece, encode_bulk_piece,
+    TransferContext, TransferDictionary, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::BoardMap;
 use crate::store::{StoreError, StoreReader};
@@ -195,17 +195,16 @@ pub(super) enum SlotWriter {
 }
 
 impl SlotWriter {
-    /// `dictionary` has the sender's boards, and the entries in them that the receiver does not show.
     pub fn new(
         context: &TransferContext,
         source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
-        dictionary: (BoardMap, &[Entry]),
+        dictionary: TransferDictionary,
         bulk_length: Option<usize>,
     ) -> Self {
         match bulk_length {
             Some(length) => Self::Bulk(PieceSplitter::new(source, &context.start), length),
             None => Self::Compact(
-                Box::new(DifferenceEncoder::new(context, source, dictionary.0, dictionary.1)),
+                Box::new(DifferenceEncoder::with_dictionary(context, source, dictionary)),
                 FrameLength::default(),
             ),
         }

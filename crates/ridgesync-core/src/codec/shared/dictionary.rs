@@ -28,6 +28,7 @@ use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
 
 /// One side's view of the receiver's boards.
+#[derive(Default)]
 pub struct Dictionary {
     boards: BoardMap,
     /// The slices after `from`. Empty on the receiver.
@@ -36,6 +37,15 @@ pub struct Dictionary {
     first_departures: HashMap<u64, (usize, BoardId)>,
     /// The hashes of the keys of the tasks that a later slice moves to one of the boards.
     arrivals: HashSet<u64>,
+}
+
+/// Records the later slices board by board.
+pub struct DictionaryBuilder<'a> {
+    pub dictionary: Dictionary,
+    /// The present board, and its number of slices.
+    board: (BoardId, usize),
+    later: LaterBoard,
+    candidates: Candidates<'a>,
 }
 
 #[derive(Default)]
@@ -154,37 +164,71 @@ const SLICES_PER_MOVE: usize = 6;
 /// The name under which a create stamp is recorded. No valid name is equal to it.
 const CREATED: &[u8] = b"\xff";
 
+impl<'a> DictionaryBuilder<'a> {
+    /// `boards` is the state at `from` with about `slice_count` later slices applied.
+    pub fn new(boards: BoardMap, slice_count: usize) -> Self {
+        let mut dictionary = Dictionary { boards, ..Dictionary::default() };
+        dictionary.first_departures.reserve(slice_count / SLICES_PER_MOVE);
+        dictionary.arrivals.reserve(slice_count / SLICES_PER_MOVE);
+        let (board, later, candidates) = Default::default();
+        Self { dictionary, board, later, candidates }
+    }
+
+    pub fn start_board(&mut self, board: BoardId, slice_count: usize) {
+        self.board = (board, slice_count);
+        self.later
+            .slots
+            .reserve(slice_count.min(self.dictionary.boards.get(&board).map_or(0, BoardState::slot_count)));
+    }
+
+    /// Adds an operation of `slice` of `entry`. The slices of a board come in stamp order.
+    #[inline]
+    pub fn add_operation(
+        &mut self,
+        entry: &'a Entry,
+        slice: &EntrySlice<'_>,
+        operation: &SliceOperation<'a>,
+    ) {
+        let (key_hash, departure) = (hash_key(operation.key()), (slice.entry_index, self.board.0));
+        self.later.record_operation((entry, slice), operation, key_hash, &mut self.candidates);
+        if matches!(operation.effect, Effect::MoveOut { .. }) {
+            let first = self.dictionary.first_departures.entry(key_hash).or_insert(departure);
+            *first = departure.min(*first);
+        } else if matches!(operation.effect, Effect::MoveIn { .. }) {
+            self.dictionary.arrivals.insert(key_hash);
+        }
+    }
+
+    pub fn finish_board(&mut self) {
+        let ((board, slice_count), mut later) = (self.board, std::mem::take(&mut self.later));
+        if let Some(state) =
+            self.dictionary.boards.get(&board).filter(|state| state.is_scan_cheaper(slice_count))
+        {
+            later.mark_new_slots(state);
+        }
+        later.record_candidates(&mut self.candidates);
+        self.dictionary.later.insert(board, later);
+    }
+}
+
 impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
-        let (slices, mut candidates) = (BoardSlices::new(&entries), Candidates::default());
-        let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let move_count = slices.count_slices() / SLICES_PER_MOVE;
-        let mut first_departures = HashMap::with_capacity_and_hasher(move_count, Default::default());
-        let mut arrivals = HashSet::with_capacity_and_hasher(move_count, Default::default());
+        let slices = BoardSlices::new(&entries);
+        let mut builder = DictionaryBuilder::new(boards, slices.count_slices());
         for (board, slices) in slices.list_boards() {
-            let (later, state) = (later.entry(board).or_default(), boards.get(&board));
-            later.slots.reserve(slices.len().min(state.map_or(0, BoardState::slot_count)));
+            builder.start_board(board, slices.len());
             for slice in slices {
+                let entry = entries[slice.entry_index];
                 SliceOperation::visit_slice(slice.operations, |operation| {
-                    let (key_hash, index) = (hash_key(operation.key()), slice.entry_index);
-                    later.record_operation((entries[index], slice), operation, key_hash, &mut candidates);
-                    if matches!(operation.effect, Effect::MoveOut { .. }) {
-                        let first = first_departures.entry(key_hash).or_insert((index, board));
-                        *first = (index, board).min(*first);
-                    } else if matches!(operation.effect, Effect::MoveIn { .. }) {
-                        arrivals.insert(key_hash);
-                    }
+                    builder.add_operation(entry, slice, operation)
                 });
             }
-            if let Some(state) = state.filter(|state| state.is_scan_cheaper(slices.len())) {
-                later.mark_new_slots(state);
-            }
-            later.record_candidates(&mut candidates);
+            builder.finish_board();
         }
-        Self { boards, later, first_departures, arrivals }
+        builder.dictionary
     }
 
     /// On the sender, the board that the task `key` has left first after `from`.

@@ -9,7 +9,7 @@ use super::malformed::mutate_bytes;
 use super::streams::create_regular_catch_up;
 use crate::codec::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, StreamContext,
-    TransferContext, decode_bulk_piece, encode_bulk_piece,
+    TransferContext, TransferDictionary, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::{
     AbsentField, Address, Birth, BoardMap, Content, Difference, Effect, Location, Operation, SliceOperation,
@@ -440,4 +440,42 @@ fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
     let difference = coalesce_entries(&later_entries, [], &boards);
     Transfer { context, receiver_boards, sender_boards: boards, later_entries, difference }
         .assert_round_trip(8192);
+}
+
+#[test]
+fn one_pass_gives_the_difference_and_the_frames_of_two() {
+    for seed in 0..get_case_count(40) {
+        let mut history = History::generate(seed, 150);
+        let from = history.draw_cut();
+        let [cut, dictionary_cut] = [(); 2].map(|()| from.union(&history.draw_cut()));
+        let sender_cut = cut.union(&dictionary_cut).union(&history.draw_cut());
+        let mut entries = Vec::from_iter(history.select_entries(&sender_cut.difference(&from)).cloned());
+        entries.sort_by_key(|entry| entry.stamp);
+        let (run, later): (Vec<&Entry>, Vec<&Entry>) =
+            entries.iter().partition(|entry| cut.contains(entry.dot));
+        let sender_boards = history.build_boards(&sender_cut);
+        let boards = history.boards.clone();
+        let transfer = Transfer {
+            context: TransferContext { dictionary_boards: boards.clone(), boards, ..Default::default() },
+            difference: coalesce_entries(run, later, &sender_boards),
+            later_entries: entries
+                .iter()
+                .filter(|entry| !dictionary_cut.contains(entry.dot))
+                .cloned()
+                .collect(),
+            sender_boards: sender_boards.clone(),
+            ..Transfer::default()
+        };
+        let (difference, dictionary) = TransferDictionary::with_difference(
+            (&sender_boards, sender_boards.clone()),
+            &Vec::from_iter(&entries),
+            |dot| !cut.contains(dot),
+            |dot| dictionary_cut.contains(dot),
+        );
+        assert_eq!(difference, transfer.difference, "seed {seed}");
+        let mut encoder =
+            DifferenceEncoder::with_dictionary(&transfer.context, difference.into_iter(), dictionary);
+        let frames = Vec::from_iter(std::iter::from_fn(|| encoder.encode_frame(1_024)));
+        assert_eq!(frames, transfer.encode_frames(1_024), "seed {seed}");
+    }
 }

@@ -18,6 +18,7 @@ mod move_states;
 mod origins;
 mod pieces;
 mod references;
+mod sender_dictionary;
 mod slots;
 mod stamps;
 mod times;
@@ -28,13 +29,14 @@ use self::frames::{Source, TransferModel};
 pub use self::pieces::{
     DifferencePiece, MAX_PIECE_LENGTH, PieceSplitter, SlotPosition, decode_bulk_piece, encode_bulk_piece,
 };
+pub use self::sender_dictionary::TransferDictionary;
 use super::columns::ColumnBits;
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::lexicon::Lexicon;
 use super::shared::dictionary::Dictionary;
-use crate::items::{BoardMap, find_wall_s};
-use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
+use crate::items::BoardMap;
+use crate::{BoardId, DecodeError, DotSet, Entry};
 
 /// The bytes of slots that a board outside the dictionary is assumed to have. It bounds only the effort of priming.
 const ASSUMED_BOARD_LENGTH: usize = 8 << 10;
@@ -57,10 +59,8 @@ pub struct TransferContext {
 }
 
 impl TransferContext {
-    fn create_model(&self, boards: &BoardMap, later_entries: &[Entry]) -> Box<TransferModel> {
-        let select_board = |board: &BoardId| Some((*board, boards.get(board)?.clone()));
-        let boards = self.dictionary_boards.iter().filter_map(select_board).collect();
-        Box::new(TransferModel::new(self, Dictionary::new(boards, [later_entries, &[]])))
+    fn select_dictionary_boards(&self, boards: &BoardMap) -> BoardMap {
+        self.dictionary_boards.iter().filter_map(|board| Some((*board, boards.get(board)?.clone()))).collect()
     }
 }
 
@@ -79,17 +79,22 @@ impl DifferenceEncoder {
         boards: BoardMap,
         later_entries: &[Entry],
     ) -> Self {
+        let dictionary = TransferDictionary::new(context.select_dictionary_boards(&boards), later_entries);
+        Self::with_dictionary(context, source, dictionary)
+    }
+
+    /// Like [`DifferenceEncoder::new`], with a dictionary of exactly `context.dictionary_boards`.
+    pub fn with_dictionary(
+        context: &TransferContext,
+        source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
+        TransferDictionary { dictionary, entry_length, origin }: TransferDictionary,
+    ) -> Self {
         let joined_count = context.boards.len().saturating_sub(context.dictionary_boards.len());
-        let entry_length: usize = later_entries.iter().map(|entry| entry.body.len()).sum();
         let board_length = (entry_length + joined_count * ASSUMED_BOARD_LENGTH) / context.boards.len().max(1);
         let remaining_count = context.boards.iter().filter(|&&board| board >= context.start.board).count();
-        // A wrong clock can put a few stamps far ahead.
-        let mut stamps: Vec<_> =
-            later_entries.iter().map(|entry| Stamp::from_seconds(find_wall_s(entry.as_ref()))).collect();
-        let origin = stamps.len().checked_sub(1).map(|last| *stamps.select_nth_unstable(last - last / 4).1);
         let splitter = PieceSplitter::new(source, &context.start);
         let source = Source { splitter, expected_length: board_length * remaining_count, origin };
-        Self { model: context.create_model(&boards, later_entries), source }
+        Self { model: Box::new(TransferModel::new(context, dictionary)), source }
     }
 
     /// Encodes the next piece in about `target_length` bytes. Returns `None` after the last; there is at least one.
@@ -128,7 +133,8 @@ pub struct DifferenceDecoder(Option<Box<TransferModel>>);
 impl DifferenceDecoder {
     /// Starts a transfer. `boards` holds the receiver's `context.dictionary_boards` exactly at the dictionary's cut.
     pub fn new(context: &TransferContext, boards: BoardMap) -> Self {
-        Self(Some(context.create_model(&boards, &[])))
+        let dictionary = Dictionary::new(context.select_dictionary_boards(&boards), [&[], &[]]);
+        Self(Some(Box::new(TransferModel::new(context, dictionary))))
     }
 
     /// Decodes and validates the next piece. After an error, every later call fails.

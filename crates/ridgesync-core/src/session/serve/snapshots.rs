@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
-use crate::items::BoardMap;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
@@ -248,7 +247,7 @@ impl SnapshotSource {
         let source = pieces.into_iter().map(|(board, piece)| {
             (board, piece.slots.select_range(&piece.start, piece.end.as_deref()).to_difference(board).into())
         });
-        self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
+        self.run = Some((SlotWriter::new(&context, source, Default::default(), bulk_length), parts));
         Some(Response::Snapshots(run))
     }
 }

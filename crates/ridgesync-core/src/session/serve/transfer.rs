@@ -2,14 +2,16 @@
 //!
 //! It is a function of its two cuts, so any device that has the boards and their history can continue it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use super::memory::SelectionMemory;
 use super::plan::{Plan, Selection};
 use super::repair_wait::find_referenced_dots;
 use super::source::Source;
-use crate::codec::{Lexicon, PieceSplitter, References, SlotPosition, TransferContext, encode_dot_set};
-use crate::items::{BoardMap, Difference, coalesce_entries, compress_paths};
+use crate::codec::{
+    Lexicon, PieceSplitter, References, SlotPosition, TransferContext, TransferDictionary, encode_dot_set,
+};
+use crate::items::{BoardMap, Difference, compress_paths};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::frames::{
     EntryWriter, LARGE_VALUE_LENGTH, SlotReferences, SlotWriter, choose_bulk_length, read_references,
@@ -19,7 +21,7 @@ use crate::session::sets::encode_heads;
 use crate::session::wire::{Frame, Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
 use crate::types::board_set::BoardFilter;
-use crate::{DotSet, Entry, Stamp};
+use crate::{BoardId, DotSet, Entry, Stamp};
 
 /// An entry that a later one overwrites counts as this many bits in the estimate of a transfer's gain.
 const OVERWRITTEN_ENTRY_BITS: f64 = 16.0;
@@ -42,8 +44,7 @@ pub struct TransferSource {
 }
 
 pub enum SlotFrames {
-    /// Building its dictionary takes about as long as the link needs for the whole entries, so that follows them.
-    Own(LazyLock<SlotWriter, Box<dyn FnOnce() -> SlotWriter + Send>>),
+    Own(SlotWriter),
     /// With the index of the next frame.
     Shared(Arc<EncodedTransfer>, usize),
 }
@@ -53,6 +54,14 @@ pub enum Receivers {
     Requester,
     /// Several requesters, which have this lexicon.
     Group(Option<Lexicon>),
+}
+
+/// The slots of a transfer before their encoding.
+struct Slots {
+    difference: Difference,
+    /// The result of [`choose_bulk_length`]. Only compact frames use `dictionary`.
+    bulk_length: Option<usize>,
+    dictionary: TransferDictionary,
 }
 
 type Started = Option<(TransferSource, Transfer)>;
@@ -92,14 +101,14 @@ impl TransferSource {
         let Inputs { state, store, .. } = plan.inputs;
         let cut = limit_cut(plan, selection, plan.inputs.get_tuning().max_transfer_length);
         let archived = cut.intersection(state.archived());
-        let (difference, entry_count, entry_length) = compute_difference(plan, selection, &archived);
-        let difference_length: usize = difference.iter().map(|(_, bytes)| bytes.len()).sum();
+        let (slots, entry_count, entry_length) = compute_slots(plan, selection, &archived, channel);
+        let difference_length: usize = slots.difference.iter().map(|(_, bytes)| bytes.len()).sum();
         // Dots take the bits that tell the writers apart, and only the last value of a field travels.
         let overwritten_share = 1.0 - (difference_length as f64 / entry_length.max(1) as f64).min(1.0);
         let writer_bits = (cut.difference(&plan.base).count_ranges() as f64).log2();
         if writer_bits + OVERWRITTEN_ENTRY_BITS * overwritten_share
             < plan.inputs.get_tuning().min_transfer_gain_bits.into()
-            || has_long_item(&difference, &SlotPosition::default(), MAX_ITEM_LENGTH)
+            || has_long_item(&slots.difference, &SlotPosition::default(), MAX_ITEM_LENGTH)
         {
             return Ok(None);
         }
@@ -129,9 +138,9 @@ impl TransferSource {
         header.referenced_dots = encode_dot_set(&referenced, &DotSet::new());
         Ok(Some(Self::create(
             plan,
-            (header, difference),
+            (header, slots),
             (entries, read_references(store, &referenced)?),
-            (Some(selection), receivers),
+            receivers,
             cut != plan.target,
             channel,
         )))
@@ -167,7 +176,7 @@ impl TransferSource {
         if !memory.load_selection(&plan, &mut selection, true)? || !plan.has_applied_unchanged(&selection) {
             return Ok(None);
         }
-        let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
+        let (slots, entry_count, _) = compute_slots(&plan, &selection, &sets.archived, channel);
         let (heads, stamp) = if *start == SlotPosition::default() {
             plan.find_heads(&selection, &sets.cut)
         } else {
@@ -184,9 +193,9 @@ impl TransferSource {
         let entries = selection.entries.iter().filter(|entry| entry.as_ref().is_whole()).cloned().collect();
         Ok(Some(Self::create(
             &plan,
-            (header, difference),
+            (header, slots),
             (entries, References::None),
-            (Some(&selection), Receivers::Requester),
+            Receivers::Requester,
             true,
             channel,
         )))
@@ -227,24 +236,29 @@ impl TransferSource {
         let entries = read_entries(store, &whole.difference(&plan.peer_whole))?;
         Ok(Some(Self::create(
             plan,
-            (header, difference),
+            (
+                header,
+                Slots {
+                    difference,
+                    bulk_length: choose_bulk_length(channel, false),
+                    dictionary: TransferDictionary::default(),
+                },
+            ),
             (entries, References::None),
-            (None, Receivers::Requester),
+            Receivers::Requester,
             kept.cut != **state.visible(),
             channel,
         )))
     }
 
-    /// `selection` has the entries that the sender's boards show above the base, if the header uses a dictionary.
     fn create(
         plan: &Plan<'_>,
-        (header, difference): (Transfer, Difference),
+        (header, Slots { difference, bulk_length, dictionary }): (Transfer, Slots),
         (entries, references): (Vec<Entry>, References),
-        (selection, receivers): (Option<&Selection>, Receivers),
+        receivers: Receivers,
         has_more: bool,
         channel: &Channel,
     ) -> (Self, Transfer) {
-        let shown = header.sets.scope.intersection(&plan.request.scope);
         let mut slot_references = SlotReferences::new(&references);
         slot_references.iter_mut().for_each(|references| references.add_entries(&entries));
         let context = TransferContext {
@@ -254,31 +268,16 @@ impl TransferSource {
                 Receivers::Group(lexicon) => lexicon,
             }),
             boards: header.sets.scope.iter().collect(),
-            dictionary_boards: shown.iter().filter(|_| header.uses_dictionary).collect(),
+            dictionary_boards: list_dictionary_boards(plan, header.uses_dictionary),
             cut: header.sets.cut.set.clone(),
             start: header.start.clone(),
         };
-        let shown_entries = selection
-            .filter(|_| header.uses_dictionary)
-            .into_iter()
-            .flat_map(|selection| selection.entries.iter().chain(&selection.unsent));
-        // No selected entry is in the base.
-        let received = plan.request.from.difference(&plan.base);
-        let later: Vec<Entry> =
-            shown_entries.filter(|entry| !received.contains(entry.dot)).cloned().collect();
-        let boards = collect_boards(plan, &context.dictionary_boards);
         // A compact frame depends on the sender's later entries, so the chunks of a long one would never resume.
         let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
         let has_resumable_frames =
             is_interrupted && has_long_item(&difference, &header.start, LARGE_VALUE_LENGTH);
-        let bulk_length = if has_resumable_frames {
-            Some(RESUMABLE_FRAME_LENGTH)
-        } else {
-            choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local())
-        };
-        let create_writer =
-            move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
-        let writer = LazyLock::new(Box::new(create_writer) as _);
+        let bulk_length = has_resumable_frames.then_some(RESUMABLE_FRAME_LENGTH).or(bulk_length);
+        let writer = SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length);
         let source = Self::new((entries, references), SlotFrames::Own(writer), &header, has_more);
         (Self { has_resumable_frames, ..source }, header)
     }
@@ -336,12 +335,21 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
         stamp: Stamp::default(),
         follows_dependencies: false,
         archive_time: None,
-        uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary)
-            && plan.request.from.is_subset(plan.inputs.state.visible()),
+        uses_dictionary: allows_dictionary(plan),
         entry_count: 0,
         referenced_dots: Vec::new(),
         shared: None,
     }
+}
+
+fn allows_dictionary(plan: &Plan<'_>) -> bool {
+    plan.active.is_some_and(|active| active.allows_dictionary)
+        && plan.request.from.is_subset(plan.inputs.state.visible())
+}
+
+/// The boards of the transfer that the requester shows, ascending.
+fn list_dictionary_boards(plan: &Plan<'_>, uses_dictionary: bool) -> Vec<BoardId> {
+    plan.scope.intersection(&plan.request.scope).iter().filter(|_| uses_dictionary).collect()
 }
 
 /// Whether the slots of any id from `start` on exceed `max_length`.
@@ -369,23 +377,36 @@ fn limit_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSe
 }
 
 /// The net effect of the entries of `archived`, with their number and their length.
-fn compute_difference(
+fn compute_slots(
     plan: &Plan<'_>,
     selection: &Selection,
     archived: &DotSet,
-) -> (Difference, usize, usize) {
-    // This set is mostly small, so a search in it is faster than one in `archived`.
-    let excluded = plan.target.difference(archived);
-    let (later, coalesced): (Vec<&Entry>, Vec<&Entry>) =
-        selection.entries.iter().partition(|entry| excluded.contains(entry.dot));
-    let (entry_count, length) = (coalesced.len(), coalesced.iter().map(|entry| entry.body.len()).sum());
-    let boards = collect_boards(plan, &plan.scope.iter().collect::<Vec<_>>());
-    let difference = coalesce_entries(coalesced, later.into_iter().chain(&selection.unsent), &boards);
-    (compress_paths(&difference), entry_count, length)
+    channel: &Channel,
+) -> (Slots, usize, usize) {
+    // These sets are mostly small, so a search in them is faster than one in a cut. No selected entry is in the base.
+    let (excluded, received) = (plan.target.difference(archived), plan.request.from.difference(&plan.base));
+    let coalesced = selection.entries.iter().filter(|entry| !excluded.contains(entry.dot));
+    let (entry_count, length) =
+        coalesced.fold((0, 0), |(count, length), entry| (count + 1, length + entry.body.len()));
+    let unsent: DotSet = selection.unsent.iter().map(|entry| entry.dot).collect();
+    let mut entries = Vec::from_iter(selection.entries.iter().chain(&selection.unsent));
+    entries.sort_by_key(|entry| entry.stamp);
+    let bulk_length = choose_bulk_length(channel, !channel.link.is_known_local());
+    let uses_dictionary = allows_dictionary(plan) && bulk_length.is_none();
+    let (difference, dictionary) = TransferDictionary::with_difference(
+        (
+            &collect_boards(plan, &Vec::from_iter(plan.scope.iter())),
+            collect_boards(plan, &list_dictionary_boards(plan, uses_dictionary)),
+        ),
+        &entries,
+        |dot| excluded.contains(dot) || unsent.contains(dot),
+        |dot| !uses_dictionary || received.contains(dot),
+    );
+    (Slots { difference: compress_paths(&difference), bulk_length, dictionary }, entry_count, length)
 }
 
 /// An archive knows a board that it has not heard of to be empty.
-pub fn collect_boards(plan: &Plan<'_>, boards: &[crate::BoardId]) -> BoardMap {
+pub fn collect_boards(plan: &Plan<'_>, boards: &[BoardId]) -> BoardMap {
     boards
         .iter()
         .map(|board| (*board, plan.inputs.state.boards().get(board).cloned().unwrap_or_default()))
