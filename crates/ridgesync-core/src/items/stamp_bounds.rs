@@ -9,7 +9,10 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use super::bound_rows::{RegisterHash, Row, TaskHash};
 use super::reserved_names::Target;
-use super::{Birth, BoardMap, Content, Effect, ItemKey, Location, TaskRegister, find_wall_s, parse_slice};
+use super::{
+    Birth, BoardMap, Content, Effect, ItemKey, Location, SliceOperation, Slot, TaskRegister, find_wall_s,
+    parse_slice,
+};
 use crate::store::{StoreError, StoreReader};
 use crate::types::released_format::{read_added_field, read_changed_field};
 use crate::{BoardId, DotRange, DotSet, EntryRef, Stamp};
@@ -36,6 +39,9 @@ pub struct StampBounds {
     /// Whether an archive has shown exactly the cut of these bounds. Then the board of each task has all its stamps in that cut.
     #[serde(deserialize_with = "read_added_field")]
     is_repaired: bool,
+    /// If it exceeds `floor`, that and `rows` hold only for the tasks that an entry of the cut has moved, and this for the others.
+    #[serde(deserialize_with = "read_added_field")]
+    unmoved_floor: Stamp,
 }
 
 /// The difference between two [`StampBounds`]: the rows that differ, and the other members of the later.
@@ -47,6 +53,8 @@ pub(crate) struct BoundsChange {
     pub released: Stamp,
     #[serde(deserialize_with = "read_added_field")]
     pub is_repaired: bool,
+    #[serde(deserialize_with = "read_added_field")]
+    pub unmoved_floor: Stamp,
 }
 
 /// The bounds on what the entries of a cut have written.
@@ -71,8 +79,48 @@ impl StampBounds {
         bounds
     }
 
+    /// The bounds on the tasks of `boards` that may have moved.
+    pub(crate) fn from_moved_tasks(boards: &BoardMap) -> Self {
+        let mut bounds = Self::default();
+        boards.values().flat_map(|board| board.slots()).for_each(|slot| bounds.add_moved_task(slot));
+        bounds
+    }
+
+    /// Adds the slots of `boards` that `entry` has written, if their tasks may have moved.
+    pub(crate) fn add_moved_tasks(&mut self, entry: EntryRef<'_>, boards: &BoardMap) {
+        for (board, slice) in entry.slices() {
+            let find_slot =
+                |operation: SliceOperation<'_>| boards.get(&board)?.get_slot_by_key(operation.key());
+            parse_slice(slice).filter_map(find_slot).for_each(|slot| self.add_moved_task(slot));
+        }
+    }
+
+    fn add_moved_task(&mut self, slot: &Slot) {
+        let data = slot.parse();
+        let is_create = |key: &Location| key.board == data.birth.board() && key.stamp == data.content.created;
+        if !(matches!(&data.locations[..], [key] if is_create(key)) && data.lost_moves.is_empty()) {
+            self.add_versions(data.key(), list_versions(&data.content, &data.locations));
+            self.limit_rows(MAX_ROW_COUNT);
+        }
+    }
+
+    /// Extends these bounds on the moved tasks of a cut by `all`, which bounds its other tasks too.
+    pub(crate) fn add_unmoved_tasks(&mut self, all: &Self) {
+        self.unmoved_floor = all.rows.values().map(Row::get_greatest_bound).fold(all.floor, Stamp::max);
+        self.is_repaired = all.is_repaired;
+    }
+
     /// No write to `register` has a greater stamp. For a task that has not moved, only the bounds that name it count.
-    pub(crate) fn get_bound(&self, TaskRegister { key, target, has_moved }: TaskRegister<'_>) -> Stamp {
+    pub(crate) fn get_bound(&self, register: TaskRegister<'_>) -> Stamp {
+        let unmoved_floor = if register.has_moved { self.unmoved_floor } else { Stamp::ZERO };
+        self.get_moved_bound(register).max(unmoved_floor)
+    }
+
+    /// Like [`StampBounds::get_bound`], for a task that an entry of the cut has moved.
+    pub(crate) fn get_moved_bound(
+        &self,
+        TaskRegister { key, target, has_moved, .. }: TaskRegister<'_>,
+    ) -> Stamp {
         let (task, register) = (TaskHash::new(key), RegisterHash::new(target));
         let namesakes = self.rows.range(task.to_namesake_range());
         let bounds = namesakes.map(|(other, row)| match (has_moved, *other == task) {
@@ -124,8 +172,9 @@ impl StampBounds {
         self.is_repaired = is_repaired;
     }
 
+    /// The bound on each task without a row.
     pub(crate) fn floor(&self) -> Stamp {
-        self.floor
+        self.floor.max(self.unmoved_floor)
     }
 
     pub(crate) fn released(&self) -> Stamp {
@@ -152,11 +201,13 @@ impl StampBounds {
         let rows = changed
             .map(|(task, row)| (*task, row.clone()))
             .chain(removed.map(|task| (*task, Row::default())));
-        let Self { floor, released, is_repaired, .. } = *later;
-        BoundsChange { floor, rows: rows.collect(), released, is_repaired }
+        let Self { floor, released, is_repaired, unmoved_floor, .. } = *later;
+        BoundsChange { floor, rows: rows.collect(), released, is_repaired, unmoved_floor }
     }
 
-    pub(crate) fn apply_change(&mut self, BoundsChange { floor, rows, released, is_repaired }: BoundsChange) {
+    pub(crate) fn apply_change(&mut self, change: BoundsChange) {
+        let BoundsChange { floor, rows, released, is_repaired, unmoved_floor } = change;
+        self.unmoved_floor = unmoved_floor;
         rows.into_iter().for_each(|(task, row)| self.set_row(task, row));
         (self.floor, self.released, self.is_repaired) = (floor, released, is_repaired);
         self.remove_bounds_below_floor();
@@ -209,7 +260,9 @@ impl StampBounds {
             let own_row = self.rows.entry(*task).or_default();
             row.list_bounds().for_each(|(register, stamp)| own_row.raise_bound(register, stamp));
         }
-        (self.floor, self.is_repaired) = (self.floor.max(other.floor), false);
+        // One cut can have moved a task that the other has written.
+        (self.floor, self.unmoved_floor) = (self.floor().max(other.floor()), Stamp::ZERO);
+        self.is_repaired = false;
         self.remove_bounds_below_floor();
         self.limit_rows(MAX_ROW_COUNT);
     }
@@ -251,7 +304,7 @@ impl BoundedCut {
         let get_rank = |bounds: &StampBounds| {
             let coarse_count =
                 bounds.rows.values().filter(|row| row.get_bound(RegisterHash::EVERY) > Stamp::ZERO).count();
-            (bounds.floor, coarse_count, !bounds.is_repaired)
+            (bounds.floor(), bounds.floor, coarse_count, !bounds.is_repaired)
         };
         !other.cut.is_subset(&self.cut)
             || (other.cut == self.cut && get_rank(&other.bounds) < get_rank(&self.bounds))
@@ -336,8 +389,10 @@ mod tests {
             [0, 1].map(|generation| ItemKey { id, birth: Birth::Task { board: BoardId(1), generation } })
         });
         let targets = [Target::Location].into_iter().chain(IDS.map(Target::Field));
-        keys.flat_map(|key| targets.clone().map(move |target| TaskRegister { key, target, has_moved: true }))
-            .collect()
+        keys.flat_map(|key| {
+            targets.clone().map(move |target| TaskRegister { key, target, has_moved: true, arrival: None })
+        })
+        .collect()
     }
 
     fn generate_bounds() -> impl Strategy<Value = StampBounds> {

@@ -145,14 +145,24 @@ impl Channel {
         if cut.is_empty() {
             return;
         }
+        let limit = self.compute_row_limit();
+        // Without room for each future date, the tasks that have not moved give way. Only a later move needs their bounds.
+        let omits_unmoved = state.role().is_archive()
+            && (bounds.count_rows_after(now.wall_s) > limit || bounds.floor().seconds() > now.wall_s)
+            && cut.is_subset(state.visible());
+        if omits_unmoved {
+            let mut moved = inputs.hub.lock_visible_bounds().compute_moved_bounds(state, inputs.store);
+            moved.fold_bounds_up_to(earlier_s);
+            moved.add_unmoved_tasks(&bounds);
+            bounds = moved;
+        }
         // A tablet keeps each row, since only an archive's clock has shown that the floor is in the past.
         let disputed_count = bounds.count_rows_after(earlier_s) - bounds.count_rows_after(now.wall_s);
         if state.role().is_archive() && disputed_count > MAX_DISPUTED_ROW_COUNT {
             bounds.fold_bounds_up_to(now.wall_s);
         }
-        let limit = self.compute_row_limit();
         self.bounds.exceeded_row_limit =
-            (bounds.shrink_rows(limit) && limit < MAX_ROW_COUNT).then_some(limit);
+            ((bounds.shrink_rows(limit) || omits_unmoved) && limit < MAX_ROW_COUNT).then_some(limit);
         // A repaired cut costs bytes, and matters only if the floor would date every moved task.
         bounds.set_repaired(
             bounds.is_repaired() && ArchiveTime::is_future_time(bounds.floor().seconds(), earlier_s),
@@ -167,7 +177,8 @@ impl Channel {
         }
         let change = previous.map(|sent| sent.bounds).unwrap_or_default().compute_change(&stated.bounds);
         let (floor, sent_s) = (change.floor, self.clocks.get_sent_s());
-        let has_only_floor = change.rows.is_empty() && change.released == Stamp::ZERO;
+        let has_only_floor =
+            change.rows.is_empty() && [change.released, change.unmoved_floor] == [Stamp::ZERO; 2];
         self.send(match has_only_floor && !floor.has_tail() && stated.cut.is_none() {
             true => Message::StampFloor {
                 offset_s: floor.seconds().wrapping_sub(sent_s) as i64,

@@ -1,5 +1,6 @@
 //! The [`StampBounds`] of an archive's visible cut.
 
+use crate::DotSet;
 use crate::items::stamp_bounds::{BoundedCut, MAX_ROW_COUNT, StampBounds};
 use crate::state::State;
 use crate::store::StoreReader;
@@ -9,7 +10,11 @@ const MAX_ADDED_COUNT: u64 = 1 << 16;
 
 /// Empty until a stamp is first ahead of a clock.
 #[derive(Debug, Default)]
-pub struct VisibleBounds(Option<BoundedCut>);
+pub struct VisibleBounds {
+    all: Option<BoundedCut>,
+    /// Only of the tasks that have moved. Empty until a statement has no room for `all`.
+    moved: Option<BoundedCut>,
+}
 
 impl VisibleBounds {
     /// Bounds on the visible cut of `state`. They have rows only if a stamp is ahead of `wall_s`.
@@ -18,15 +23,35 @@ impl VisibleBounds {
         if latest.seconds() <= wall_s {
             return StampBounds::from_floor(latest);
         }
-        self.0.take_if(|known| {
+        self.all.take_if(|known| {
             let added = state.visible().difference(&known.cut);
-            let is_readable = added.count_dots() <= MAX_ADDED_COUNT && added.is_subset(state.whole());
-            !is_readable || known.add_entries(store, &added, 0, MAX_ROW_COUNT).is_err()
+            !is_readable(&added, state) || known.add_entries(store, &added, 0, MAX_ROW_COUNT).is_err()
         });
         let read_slots = || BoundedCut {
             cut: state.visible().to_dots(),
             bounds: StampBounds::from_boards(state.boards()),
         };
-        self.0.get_or_insert_with(read_slots).bounds.clone()
+        self.all.get_or_insert_with(read_slots).bounds.clone()
     }
+
+    /// Bounds on the tasks that the visible cut of `state` has moved.
+    pub fn compute_moved_bounds(&mut self, state: &State, store: &dyn StoreReader) -> StampBounds {
+        self.moved.take_if(|known| {
+            let added = state.visible().difference(&known.cut);
+            known.cut = known.cut.union(&added);
+            !is_readable(&added, state)
+                || store
+                    .scan_dots(&added, &mut |entry| known.bounds.add_moved_tasks(entry, state.boards()))
+                    .is_err()
+        });
+        let read_slots = || BoundedCut {
+            cut: state.visible().to_dots(),
+            bounds: StampBounds::from_moved_tasks(state.boards()),
+        };
+        self.moved.get_or_insert_with(read_slots).bounds.clone()
+    }
+}
+
+fn is_readable(added: &DotSet, state: &State) -> bool {
+    added.count_dots() <= MAX_ADDED_COUNT && added.is_subset(state.whole())
 }

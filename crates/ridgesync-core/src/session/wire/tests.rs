@@ -211,6 +211,7 @@ fn list_messages() -> Vec<Message> {
                 released: stamp,
                 rows: vec![(TaskHash::from_id_hash(3), Row::from_stamp(Stamp::from_seconds(9).follow_at(7)))],
                 is_repaired: true,
+                unmoved_floor: Stamp::ZERO,
             },
             cut: Some(refer(1)),
         },
