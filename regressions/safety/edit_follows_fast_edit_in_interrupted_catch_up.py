@@ -1,5 +1,5 @@
-"""Expected: an edit beats a fast clock's edit that it follows, although that is still on the task's former board, and the
-interrupted meeting had no room for each task's bound (G7). The archive has the concurrent move, or does not have it yet.
+"""Expected: an edit beats a fast clock's edit that it follows, although that is still on the task's former board, and
+the interrupted meeting had no room for each task's bound (G7). The archive has the concurrent move, or lacks it.
 In the control the meeting is complete.
 """
 

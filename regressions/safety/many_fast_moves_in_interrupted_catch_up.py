@@ -1,5 +1,5 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-Open: a fast clock has written more moved tasks than the bounds of a short meeting list, and that meeting is interrupted.
+Open: a fast clock has written more moved tasks than the bounds of a short meeting list, and it is interrupted.
 Until the next complete one, the tablet dates its edits of all moved tasks ahead.
 """
 

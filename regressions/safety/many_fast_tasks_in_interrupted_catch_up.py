@@ -1,6 +1,6 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-Open: a fast clock has written more tasks than the bounds of a short meeting list, and that meeting is interrupted.
-Until the next complete one, the tablet dates its edits of all moved tasks ahead.
+A fast clock has created more tasks than the bounds of a short meeting list, and that meeting is interrupted.
+0.6.0: until the next complete one, the tablet dates its edits of all moved tasks ahead.
 """
 
 from support.case import IS_CONTROL, check_condition
