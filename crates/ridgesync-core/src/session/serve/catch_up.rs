@@ -118,7 +118,7 @@ fn plan_own_reply<'a>(
     {
         return Ok(Some(create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)));
     }
-    let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, channel)?;
+    let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, peer, channel)?;
     opening.push(Response::Steps(header));
     Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
 }

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod catch_up;
+mod couriers;
 mod entries;
 mod memory;
 mod plan;

@@ -1,11 +1,12 @@
 //! Sends entries in stamp order, with a step wherever they reach a cut.
 
+use super::couriers::{needs_whole_entries, restore_whole_entries};
 use super::memory::get_max_relay_length;
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use super::transfer::{collect_boards, read_entries};
 use crate::codec::SenderDictionary;
-use crate::session::channel::{Channel, create_stream_context};
+use crate::session::channel::{Channel, Peer, create_stream_context};
 use crate::session::codec::FrameEncoder;
 use crate::session::frames::{
     CompactWriter, LARGE_VALUE_LENGTH, choose_bulk_length, encode_bulk_entries, is_large,
@@ -42,6 +43,7 @@ pub struct StepSource {
     batch_start: usize,
     batch_length: usize,
     filter: BoardFilter,
+    needs_whole_entries: bool,
     /// See [`Source::count_bytes`]. It also limits how many responses of relay data take CPU time at once.
     byte_count: usize,
     /// Ascending cuts from above the base to the target.
@@ -78,8 +80,13 @@ impl StepSource {
         plan: &Plan<'_>,
         mut selection: Selection,
         uses_dictionary: bool,
+        peer: &Peer,
         channel: &Channel,
     ) -> Result<(Self, Steps), StoreError> {
+        let needs_whole_entries = needs_whole_entries(peer, channel);
+        if needs_whole_entries {
+            restore_whole_entries(&mut selection.entries, plan.inputs.store)?;
+        }
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
         let leading_repairs = read_entries(plan.inputs.store, &plan.leading_repairs)?;
         // Many entries on the active boards get the compact encoding also on a link that has not been measured.
@@ -137,6 +144,7 @@ impl StepSource {
             batch_start: 0,
             batch_length: BATCH_LENGTH.min(plan.inputs.get_tuning().max_loaded_length),
             filter: BoardFilter::new(&plan.scope),
+            needs_whole_entries,
             segments,
             base: plan.base.clone(),
             archived: state.archived().to_dots(),
@@ -176,6 +184,9 @@ impl StepSource {
         });
         let headers = last_index.map_or(remainder, |index| &remainder[..=index]);
         self.batch = self.history.read_entries(store, headers, &self.filter)?.unwrap_or_default();
+        if self.needs_whole_entries {
+            restore_whole_entries(&mut self.batch, store)?;
+        }
         self.batch_start = self.next_index;
         Ok(!self.batch.is_empty())
     }
