@@ -1,5 +1,5 @@
 """Expected: the loss of an archive's disk blocks nothing, and it refills without an operator (G11, G12).
-Open: if one share of its repairs was in flight and the next had arrived, that one stays held back until a write-off.
+0.6.0: if one share of its repairs was in flight and the next had arrived, that one stays held back until a write-off.
 """
 
 import time

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::causality::Walker;
-use crate::items::find_wall_s;
+use crate::items::{find_wall_s, is_repair};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, Cut, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
 
@@ -102,22 +102,15 @@ impl View {
     /// Computes the status. It reads the log entries that are above the visible cut.
     pub fn get_status(&self, store: &dyn StoreReader) -> Result<ReplicaStatus, StoreError> {
         let state = &self.0;
-        let (held_back, partial_step_count) = self.find_held_back(store)?;
+        let orphans = self.find_orphaned_repairs(store)?;
+        let (held_back, partial_step_count) = self.find_held_back(store, &orphans)?;
         let meetings = state.freshness().meetings().iter();
         let mut peers: Vec<PeerMeeting> = meetings
             .map(|(&device, &(last_met_s, is_archive))| PeerMeeting { device, is_archive, last_met_s })
             .collect();
         peers.sort_by_key(|peer| std::cmp::Reverse(peer.last_met_s));
-        let missing = if state.role().is_archive() { self.find_missing(store)? } else { DotSet::new() };
-        // An archive stores its own entries before they count as archived.
-        let is_known_archive = |device| {
-            state.freshness().meetings().get(&device).is_some_and(|(_, is_archive)| *is_archive)
-                || state
-                    .freshness()
-                    .archive_times()
-                    .iter()
-                    .any(|(archive_time, _)| archive_time.archive == device)
-        };
+        let missing =
+            if state.role().is_archive() { self.find_missing(store, &orphans)? } else { DotSet::new() };
         let describe_range =
             |range: DotRange| MissingTransactions { first: range.first_dot(), last: range.last_dot() };
         Ok(ReplicaStatus {
@@ -142,10 +135,11 @@ impl View {
             unshared_board_count: state.directory().unshared_boards().len() as u64,
             undelivered_count: match state.role().is_archive() {
                 true => 0,
+                // An archive stores its own entries before they count as archived.
                 false => state
                     .whole()
                     .difference(state.archived())
-                    .filter_devices(|device| device != state.device() && !is_known_archive(device))
+                    .filter_devices(|device| device != state.device() && !self.is_known_archive(device))
                     .count_dots(),
             },
             current_as_of_s: self.get_current_as_of_s(),
@@ -156,14 +150,15 @@ impl View {
 
     /// [`ReplicaStatus::held_back_count`], and how many of those transactions are known to be archived.
     pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<(u64, u64), StoreError> {
-        self.find_held_back(store).map(|(held_back, _)| (held_back.count, held_back.archived_count))
+        let (held_back, _) = self.find_held_back(store, &self.find_orphaned_repairs(store)?)?;
+        Ok((held_back.count, held_back.archived_count))
     }
 
     /// Refuses a write-off of `range` unless this device knows that those entries exist, and lacks them all. A
     /// write-off cannot be withdrawn, and makes the tablets that show the entries take snapshots.
     pub fn check_write_off(&self, store: &dyn StoreReader, range: DotRange) -> Result<(), ReplicaError> {
         let (state, first, last) = (&self.0, range.first_dot(), range.last_dot());
-        let unfounded = DotSet::from_iter([range]).difference(&self.find_missing(store)?);
+        let unfounded = DotSet::from_iter([range]).difference(&self.find_missing(store, &DotSet::new())?);
         let problem = match unfounded.iter().next() {
             _ if state.notices().all().contains_key(&Notice::WriteOff { range }) => return Ok(()),
             // In a fleet without an archive, the devices that wait are the only ones that can tell.
@@ -183,10 +178,10 @@ impl View {
     }
 
     /// The entries that this device neither shows nor holds whole, although peers count them as archived or an
-    /// entry in the log follows them. Also the damaged ones that keep an archive from replacing its boards.
-    pub(crate) fn find_missing(&self, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
+    /// entry in the log other than `orphans` follows them. Also the damaged ones that keep an archive from replacing its boards.
+    fn find_missing(&self, store: &dyn StoreReader, orphans: &DotSet) -> Result<DotSet, StoreError> {
         let state = &self.0;
-        let waiting = state.whole().difference(state.visible());
+        let waiting = state.whole().difference(state.visible()).difference(orphans);
         let mut required: Vec<Dot> = waiting.last_dots().collect();
         store.scan_dots(&waiting, &mut |entry| {
             required.extend(
@@ -197,10 +192,43 @@ impl View {
         Ok(unknown.difference(&waiting).union(&state.find_blocking_gaps()))
     }
 
-    /// Returns the held-back transactions, and the count of those in unfinished steps.
-    fn find_held_back(&self, store: &dyn StoreReader) -> Result<(HeldBack, u64), StoreError> {
+    fn is_known_archive(&self, device: DeviceId) -> bool {
+        let freshness = self.0.freshness();
+        (device == self.0.device() && self.0.role().is_archive())
+            || freshness.meetings().get(&device).is_some_and(|(_, is_archive)| *is_archive)
+            || freshness.archive_times().iter().any(|(archive_time, _)| archive_time.archive == device)
+    }
+
+    /// The unarchived repairs of archives that wait only for earlier entries of their writer, and that no other entry in the log
+    /// follows. An archive hands them out in shares, and repairs the same conflicts again if it has lost an earlier share.
+    fn find_orphaned_repairs(&self, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
         let state = &self.0;
-        let stored = state.log().collect_stored_dots().difference(state.visible());
+        let waiting = state.whole().difference(state.visible());
+        let candidates =
+            waiting.difference(state.archived()).filter_devices(|device| self.is_known_archive(device));
+        let mut repairs = Vec::new();
+        store.scan_dots(&candidates, &mut |entry| {
+            let is_orphan = is_repair(entry) && entry.dependencies().all(|dot| state.visible().contains(dot));
+            repairs.extend(is_orphan.then_some(entry.dot));
+        })?;
+        let repairs: DotSet = repairs.into_iter().collect();
+        if repairs.is_empty() {
+            return Ok(repairs);
+        }
+        let others = waiting.difference(&repairs);
+        let mut required: Vec<Dot> = others.last_dots().collect();
+        store.scan_dots(&others, &mut |entry| required.extend(entry.dependencies()))?;
+        Ok(repairs.difference(&DotSet::from_prefixes(required)))
+    }
+
+    /// Returns the held-back transactions other than `orphans`, and the count of those in unfinished steps.
+    fn find_held_back(
+        &self,
+        store: &dyn StoreReader,
+        orphans: &DotSet,
+    ) -> Result<(HeldBack, u64), StoreError> {
+        let state = &self.0;
+        let stored = state.log().collect_stored_dots().difference(state.visible()).difference(orphans);
         let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
         let rebase_dots = state.snapshot_needs().collect_rebase_dots();
         store.scan_dots(&stored, &mut |entry| {

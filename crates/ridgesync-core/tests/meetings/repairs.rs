@@ -379,3 +379,35 @@ fn an_archive_retracts_the_mark_of_a_move_that_a_late_released_departure_has_end
         }
     }
 }
+
+/// The second archive has only the later of two repairs, as if the first archive had lost its disk and the earlier one.
+#[test]
+fn a_repair_behind_a_lost_one_is_held_back_only_once_a_transaction_follows_it() {
+    let mut fleet = Fleet::new(&["*", "*", "AB", "A", "AB"]);
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    let items = ["first", "second"];
+    fleet.commit(
+        2,
+        items.map(|item| json!({"op": "create", "board": source, "item": item})).into_iter().collect(),
+    );
+    fleet.meet_all();
+    for item in items {
+        let moved =
+            fleet.commit(2, json!([{"op": "move", "board": source, "item": item, "to": destination}]));
+        let edited =
+            fleet.commit(3, json!([{"op": "set", "board": source, "item": item, "fields": {"a": 1}}]));
+        fleet.copy_entry(moved, 2, 0);
+        fleet.copy_entry(edited, 3, 0);
+    }
+    let cut = fleet.replicas[0].view().visible_cut().difference(fleet.replicas[1].view().visible_cut());
+    let (repairs, others): (Vec<Dot>, Vec<Dot>) =
+        cut.iter().partition(|dot| dot.writer.device() == DeviceId(0));
+    others.into_iter().chain([repairs[1]]).for_each(|dot| fleet.copy_entry(dot, 0, 1));
+    let count_waiting =
+        |fleet: &Fleet| (fleet.get_status(1).held_back_count, fleet.get_status(1).missing_count);
+    assert_eq!(count_waiting(&fleet), (0, 0));
+    fleet.run_meeting(4, 0, false);
+    let later = fleet.add(4, "B");
+    fleet.copy_entry(later, 4, 1);
+    assert_eq!(count_waiting(&fleet), (2, 1));
+}
