@@ -13,6 +13,9 @@ pub(crate) struct RepairSchedule {
     deadlines: OrdMap<(BoardId, String), u64>,
     /// What the next pass of `replica::tasks::lost_moves` reads, if one is due.
     move_check_scope: Option<MoveCheckScope>,
+    /// In a view whose replica delays a step or a repair, the monotonic time by which that backoff ends.
+    #[serde(skip)]
+    backoff_end_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -45,9 +48,20 @@ impl RepairEvent {
 }
 
 impl RepairSchedule {
-    getters! { deadlines: &OrdMap<(BoardId, String), u64>, move_check_scope: Option<MoveCheckScope>, }
+    getters! {
+        deadlines: &OrdMap<(BoardId, String), u64>,
+        move_check_scope: Option<MoveCheckScope>,
+        backoff_end_ms: Option<u64>,
+    }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
-        Self { deadlines: image.repair_deadlines.clone(), move_check_scope: None }
+        Self { deadlines: image.repair_deadlines.clone(), ..Self::default() }
+    }
+}
+
+impl State {
+    /// Sets [`RepairSchedule::backoff_end_ms`].
+    pub fn publish_backoff(&mut self, end_ms: Option<u64>) {
+        self.repairs.backoff_end_ms = end_ms;
     }
 }

@@ -1,0 +1,15 @@
+# Every tablet of a meeting wrote the same repairs
+
+**Found by** a tester of the limits, on 0.6.0.
+
+**How it showed.** In a live mesh, 8,000 moves gave 109,000 repairs and 168 MB of log. Behind a gateway, 92% of an archive's log was repairs.
+
+**Cause.** Each tablet repaired a conflict on arrival, and those of one meeting get it at once. Their duplicates made slots due again, which caused further repairs. A holder that
+meets only relays also repaired each due slot after 48 to 72 hours, although an archive was in reach.
+
+**Fix.** A tablet [backs off](../../decisions/repair-backoff.md) before a repair. An archive time that relays bring restarts a holder's delay.
+
+**Test.** `meetings/repair_counts.rs`.
+
+**Cost.** On a local link, a step with an unrepaired conflict and the steps behind it show up to 2 s later. The replica applies such a step up to three times, and once more for each
+batch of repairs that arrives meanwhile. The protocol has a new message, `OtherSessions`, of 2 bytes.
