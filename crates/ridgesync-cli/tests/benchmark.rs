@@ -133,6 +133,24 @@ fn a_season_has_a_writer_for_every_run_and_tablets_that_ran_beyond_retention() {
 }
 
 #[test]
+fn archives_of_two_machines_are_equal_and_each_has_met_a_tablet() {
+    let directory = tempfile::tempdir().unwrap();
+    let generate = "generate --tablets 10 --items-per-board 5 --hours 72 --output fleet.jsonl";
+    read_stdout(run_fleet_command(directory.path(), generate));
+    let shared = "--first-contact --present-time 1800000000 --fleet-seed test --remote-tablet tablet-00000 tablet-00005";
+    let cuts = [("first", "tablet-00000", ""), ("second", "tablet-00005", " --tablet tablet-00005")].map(
+        |(name, expected_tablet, options)| {
+            let arguments = format!("prepare-catch-up fleet.jsonl --output-dir {name} {shared}{options}");
+            read_stdout(run_fleet_command(directory.path(), &arguments));
+            assert!(directory.path().join(name).join(expected_tablet).exists(), "{name}");
+            let archive = ridgesync::open_replica(&directory.path().join(name).join("archive")).unwrap();
+            archive.view().visible_cut().clone()
+        },
+    );
+    assert_eq!(cuts[0], cuts[1]);
+}
+
+#[test]
 fn prepared_tablet_has_its_own_transactions_and_invalid_arguments_are_named() {
     let directory = tempfile::tempdir().unwrap();
     let scenario = r#"{"type":"scenario","name":"small","duration_s":36000}

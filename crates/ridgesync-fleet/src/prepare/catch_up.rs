@@ -136,7 +136,12 @@ impl CatchUpPeriod {
 /// Runs `fleet prepare-catch-up`.
 pub fn run_prepare_command(arguments: &PrepareArguments) -> Result<()> {
     let scenario = Scenario::read(&arguments.scenario)?;
-    prepare_catch_up(scenario, &arguments.participants, arguments.period, &arguments.output_directory)
+    let mut participants = arguments.participants.clone();
+    // An archive trains its lexicon in its first meeting, and the other machines' tablets have that lexicon.
+    if participants.tablets.is_empty() {
+        participants.tablets.extend(participants.shared.remote_tablets.first().cloned());
+    }
+    prepare_catch_up(scenario, &participants, arguments.period, &arguments.output_directory)
 }
 
 /// Leaves the data directories of an archive and of `participants` in `output_directory`. Progress goes to stderr.
