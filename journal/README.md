@@ -35,6 +35,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [catch-up-codec](decisions/catch-up-codec.md) | The range coder, the dictionary, and what each model gains. The snapshot codec **superseded** by state-transfer. |
 | [catch-up-cpu](decisions/catch-up-cpu.md) | Recent history indexed by board, 16 planners, and cheaper coalescing and sets: 8 times faster among 40,000 writers, and 8 to 19% among 4,000. |
 | [catch-up-floor](decisions/catch-up-floor.md) | How far a lossless catch-up can shrink. **Superseded** by state-transfer-codec. |
+| [catch-up-memory](decisions/catch-up-memory.md) | A plan reserves its entries' length before it reads them. What does not fit is sent as steps that read the log in batches. |
 | [checker-rules](decisions/checker-rules.md) | The checker's rules |
 | [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times, and a stamp is a list of times. |
 | [coalesced-catch-up](decisions/coalesced-catch-up.md) | Coalesced steps, beside snapshots. **Superseded** by state-transfer. |
@@ -80,7 +81,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
 | [local-history](decisions/local-history.md) | **Superseded.** In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
+| [log-mirror](decisions/log-mirror.md) | An archive appends its entries to segments outside the database: before a client's commit, or in idle time once 16,384 are missing. |
+| [long-stamps](decisions/long-stamps.md) | A stamp that exceeds its 128 bits keeps its earlier elements in a table of the process, so four wrong clocks no longer misorder edits. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
+| [main-job-full-size](decisions/main-job-full-size.md) | 2,000 of 4,000 `uneven` tablets return at once to two archives: how long it takes, the limit, and where the time goes. |
 | [membership-requires-keys](decisions/membership-requires-keys.md) | A device is a member only if its keys lead to the first key and to that of each complete rotation. An incomplete rotation does not count, so a cut meeting takes no board from a member. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |
@@ -123,6 +127,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [session-streams](decisions/session-streams.md) | Prioritized streams, and the components of a session. |
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
+| [shared-transfer-groups](decisions/shared-transfer-groups.md) | Crew mates share a transfer although their uploads are long or already archived, and from 64 waiting requests on. |
 | [shift-change-benchmark](decisions/shift-change-benchmark.md) | Many tablets at once on one machine: live peers, packet links over TUN devices, and what the printed bound means. |
 | [simulator-model](decisions/simulator-model.md) | The simulator's model |
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
@@ -139,6 +144,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [text-and-import](decisions/text-and-import.md) | One key for names and search, and cells that an import keeps. |
 | [text-model](decisions/text-model.md) | Words, phrases and priming. |
 | [tls](decisions/tls.md) | Small certificates, and no resumption. |
+| [transfer-encoder-cpu](decisions/transfer-encoder-cpu.md) | The encoder takes 23 to 35% less time on `uneven` and 1.6% fewer bytes. The aim of half the time was missed. |
 | [translated-births](decisions/translated-births.md) | A device with a whole log rewrites each operation of a release before 0.4 once, with the birth of the task that its author saw. |
 | [uneven-workload](decisions/uneven-workload.md) | Unequal incidents and busy boards. |
 | [upgrade-audits](decisions/upgrade-audits.md) | Why audits from 0.3.0 failed now and then, and the harder campaigns that found the next causes. |
@@ -183,6 +189,9 @@ Each has a file of its own.
 - [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
 - [An archive's memory for each session exceeded its limit by chance](bugs/0.7/archive-memory-exceeds-limit-by-chance.md)
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
+- [An archive overflowed its stack on the request of a tablet without an active board](bugs/0.7/archive-replans-without-end.md)
+- [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
+- [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
 - [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
@@ -192,25 +201,31 @@ Each has a file of its own.
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
+- [A catch-up took two to three times its backlog in memory](bugs/0.7/catch-up-reads-whole-backlog.md)
 - [The change stream lists forbidden boards](bugs/0.7/change-stream-lists-forbidden-boards.md)
 - [The checker took the past of a written-off entry as delivered](bugs/0.7/checker-credits-past-of-written-off-entries.md)
+- [Closed event streams kept their descriptors for 30 s](bugs/0.7/closed-streams-exhaust-descriptors.md)
 - [A closing ended the relaying of its board's alerts](bugs/0.7/closing-ends-relaying-of-alerts.md)
 - [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
 - [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
+- [A commit after the loss of two files hid a received write](bugs/0.7/commit-hides-received-past.md)
 - [The console's conditions, messages and names misled](bugs/0.7/console-conditions-and-names-mislead.md)
 - [The console hid alerts, and showed unsent ones as delivered](bugs/0.7/console-hides-alerts-and-their-delivery.md)
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
+- [A tablet left a closed board that it had just joined](bugs/0.7/default-join-leaves-closed-board.md)
+- [A tablet looked fresh through an archive that was cut off from the other](bugs/0.7/disconnected-archive-makes-tablet-look-fresh.md)
 - [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
 - [After an archive's `compact`, a leader's live crew mate got no further edits](bugs/0.7/expiry-before-rebase-stalls-crew-mate.md)
 - [A backlog of expiries took a meeting for every 230 deleted tasks](bugs/0.7/expiry-lags-on-uplinks.md)
 - [An export dropped a pending supply's counters](bugs/0.7/export-drops-pending-counters.md)
 - [A commit was acknowledged although the board mirror had failed](bugs/0.7/failed-board-mirror-is-acknowledged.md)
+- [An edit between an upgrade and the first bounds takes a false date](bugs/0.7/false-date-before-first-bounds.md)
 - [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
 - [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
 - [One alert from a fast clock ended the order between boards](bugs/0.7/fast-alert-ends-order-across-boards.md)
-- [A lost copy confirms a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
+- [A lost copy confirmed a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
 - [`find` missed shown values and imported names](bugs/0.7/find-misses-shown-values.md)
@@ -218,6 +233,7 @@ Each has a file of its own.
 - [A follower never joins a reopened and assigned board](bugs/0.7/follower-misses-reopened-board.md)
 - [A reply to another device makes a gateway discard boards](bugs/0.7/foreign-reply-discards-gateway-board.md)
 - [The directories of 0.6.0 were decoded with later types](bugs/0.7/format-6-was-misread.md)
+- [Four fast clocks misordered later edits](bugs/0.7/four-fast-clocks-misorder-edits.md)
 - [A full disk discarded revocations and other notices](bugs/0.7/full-disk-drops-notices.md)
 - [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
 - [A full dispatcher evicted the alert that it had just sent](bugs/0.7/full-dispatcher-evicts-its-newest-alert.md)
@@ -227,6 +243,7 @@ Each has a file of its own.
 - [A contact in the future hid a stale device](bugs/0.7/future-contact-hides-stale-device.md)
 - [Generated ids repeat after a restart](bugs/0.7/generated-ids-repeat-after-restart.md)
 - [A newly granted device shows every value as U+FFFD after a cut meeting](bugs/0.7/grant-precedes-keys-of-history.md)
+- [A half-closed client got an error with status 200](bugs/0.7/half-closed-client-gets-status-200.md)
 - [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
@@ -235,6 +252,9 @@ Each has a file of its own.
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
 - [A file that a meeting has overtaken inflates every export](bugs/0.7/late-file-inflates-every-export.md)
+- [The lineage mistook a return for a restart, and a restart for a move](bugs/0.7/lineage-misjudges-moves.md)
+- [Conflicts, pages and names that depend on other data](bugs/0.7/listings-that-wait-for-other-data.md)
+- [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
@@ -243,7 +263,9 @@ Each has a file of its own.
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
+- [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
+- [A console test edited a row before its last move had arrived](bugs/0.7/query-view-test-edits-stale-row.md)
 - [A rebuilt archive forgot the fleet](bugs/0.7/rebuilt-archive-forgets-fleet.md)
 - [A recovery evicted the alerts of the tablet's own boards](bugs/0.7/recovery-evicts-alert-of-joining-board.md)
 - [A recovery forgot `keep_closed`](bugs/0.7/recovery-forgets-closings.md)
@@ -256,13 +278,16 @@ Each has a file of its own.
 - [A conflict on a restricted board lacks its title](bugs/0.7/restricted-conflict-lacks-title.md)
 - [A retried `assignment set` undoes a later reassignment](bugs/0.7/retried-assignment-undoes-later-one.md)
 - [A retried creation gives a second board](bugs/0.7/retried-board-creation.md)
+- [A repeated draw inside a snapshot counted twice](bugs/0.7/retry-in-snapshot-counts-twice.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
+- [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
 - [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
 - [A tablet whose process stalled during its claim downloaded beside its leader](bugs/0.7/stalled-tablet-leads-too.md)
 - [Each status read every request id, and polling it filled the disk](bugs/0.7/status-reads-every-request-id.md)
+- [A substitute beat the reissued value that it stood for](bugs/0.7/substitute-shows-beside-reissue.md)
 - [An id with a suffix preceded the same id without one](bugs/0.7/suffixed-id-precedes-its-stem.md)
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
