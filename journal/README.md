@@ -153,6 +153,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [version-dots](decisions/version-dots.md) | Each stamp of a task has the dot of its transaction, for 13% of a catch-up's bytes. |
 | [visible-difference](decisions/visible-difference.md) | Not attempted. Half of a `reference` difference and a fifth to two fifths of an `uneven` one is merge metadata. Deferring it is the only known way to 13 s, and each known form has a cost. |
 | [waiting-before-current](decisions/waiting-before-current.md) | What a tablet waits for besides its bytes, which waits of crews were removed, and why the upload and the download do not overlap. |
+| [whole-fleet-0.7](decisions/whole-fleet-0.7.md) | 4,000 real nodes at 300,000 transactions a day, with faults. |
 | [write-offs](decisions/write-offs.md) | Declaring a lost transaction empty, and its return. |
 | [writer-table](decisions/writer-table.md) | Cuts whose cost follows the devices, not the restarts. |
 | [writers-and-vectors](decisions/writers-and-vectors.md) | Stamps in seconds, heads of a board, a baseline per peer. Naming a cut **superseded** by set-tables. |
@@ -214,6 +215,7 @@ Each has a file of its own.
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
+- [A link that was declared local got the encoding of an uplink](bugs/0.7/declared-local-link-gets-compact-encoding.md)
 - [A tablet left a closed board that it had just joined](bugs/0.7/default-join-leaves-closed-board.md)
 - [A tablet looked fresh through an archive that was cut off from the other](bugs/0.7/disconnected-archive-makes-tablet-look-fresh.md)
 - [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
@@ -229,6 +231,7 @@ Each has a file of its own.
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
 - [`find` missed shown values and imported names](bugs/0.7/find-misses-shown-values.md)
+- [`fleet run` skipped its last checks, and succeeded](bugs/0.7/fleet-run-skips-checks.md)
 - [A follower behind a gateway never joins a reopened board](bugs/0.7/follower-behind-gateway-misses-reopening.md)
 - [A follower never joins a reopened and assigned board](bugs/0.7/follower-misses-reopened-board.md)
 - [A reply to another device makes a gateway discard boards](bugs/0.7/foreign-reply-discards-gateway-board.md)
@@ -294,6 +297,7 @@ Each has a file of its own.
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
 - [A move showed a written-off value without its transaction](bugs/0.7/unarchived-move-shows-written-off-value.md)
+- [Tasks that had never moved filled the bounds of a short meeting](bugs/0.7/unmoved-tasks-fill-bounds.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
 - [An archive's long entry never got a new holder on an uplink](bugs/0.7/uplink-peer-gets-no-second-copy.md)
