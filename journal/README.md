@@ -112,6 +112,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [release-0.5-results](decisions/release-0.5-results.md) | Every figure that the manuals of 0.4.0 and 0.5.0 published. |
 | [release-0.6-results](decisions/release-0.6-results.md) | Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out. |
 | [release-0.6](decisions/release-0.6.md) | New simulator seeds, repeated runs of the checks on real nodes, and the installation outside the checkout. |
+| [repair-backoff](decisions/repair-backoff.md) | Tablets on local links wait a random time of up to 1 s before a repair, and take the first one that arrives. |
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
@@ -213,6 +214,7 @@ Each has a file of its own.
 - [The console's conditions, messages and names misled](bugs/0.7/console-conditions-and-names-mislead.md)
 - [The console hid alerts, and showed unsent ones as delivered](bugs/0.7/console-hides-alerts-and-their-delivery.md)
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
+- [A courier downloaded the transactions of its own boards twice](bugs/0.7/courier-downloads-own-boards-twice.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
 - [A link that was declared local got the encoding of an uplink](bugs/0.7/declared-local-link-gets-compact-encoding.md)
@@ -276,6 +278,7 @@ Each has a file of its own.
 - [After a restore or a repaired mirror, one damaged file hid acknowledged commits](bugs/0.7/recovery-hides-own-commits.md)
 - [A relay did not return lost alerts behind a kilobyte of later ones](bugs/0.7/relay-does-not-return-lost-alerts.md)
 - [A removed `store/reserve` kept the disk full until a restart](bugs/0.7/removed-reserve-keeps-disk-full.md)
+- [An archive asked for the write-off of repairs that nothing needed](bugs/0.7/repairs-wait-for-lost-share.md)
 - [A reply never confirmed an archive's own transactions](bugs/0.7/reply-confirms-nothing-to-archive.md)
 - [Two requests with one 48-bit hash were taken for one](bugs/0.7/request-hash-collision.md)
 - [A conflict on a restricted board lacks its title](bugs/0.7/restricted-conflict-lacks-title.md)
@@ -293,6 +296,7 @@ Each has a file of its own.
 - [A substitute beat the reissued value that it stood for](bugs/0.7/substitute-shows-beside-reissue.md)
 - [An id with a suffix preceded the same id without one](bugs/0.7/suffixed-id-precedes-its-stem.md)
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
+- [Every tablet of a meeting wrote the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
