@@ -90,7 +90,7 @@ A push now has up to 256 MiB in several frames. The last has the first entry of 
 | kB more until current | 19 | 346 | |
 | kB until settled, without and with the kill | 763, 769 | | |
 
-**The target is not met.** The ten tablets that lost most took 170 to 360 kB more, which is most of their 16 to 31 s. The survivor resumed 31 transfers. A resumed transfer always ends with `has_more`, so the tablet asks again, and is
+**The target is not met.** Nine of the ten tablets that lost most took 165 to 360 kB more, which is 8 to 18 s of their 15 to 31. The survivor resumed 31 transfers. A resumed transfer always ends with `has_more`, so the tablet asks again, and is
 current only after the uploads that followed the transfer's cut. Without a fault it downloads those after it is current. I infer that this is the tail, since the bytes until settled hardly change.
 
 The tablet could count as current once a resumed transfer includes the survivor's first inventory. That was not built: no data would arrive earlier, and *current* would no longer follow a request of that session.
