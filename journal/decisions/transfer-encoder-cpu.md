@@ -50,6 +50,9 @@ Three alternating runs, in milliseconds:
 
 Decoding the four uploads takes about 110 ms, before and after. Real prose was not measured. Its fields use their contexts, and so should never take the lexicon's frequencies.
 
+With real nodes, `fleet benchmark catch-up --unshaped --no-relay` on 200 `uneven` tablets (seed 991), one run each: two tablets took 510,884 and 419,132 B, against 516,962 and 424,360 B.
+The archive took 1,016 and 1,336 ms, against 1,115 and 1,324 ms. Those first catch-ups include reading the log, and the new build had other changes too, so they show no gain in the archive's time.
+
 ## Not taken
 
 One run each.
