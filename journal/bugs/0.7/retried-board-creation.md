@@ -19,7 +19,7 @@ unless it is a tablet that stores it. No board, cut or coverage changes, so the 
 
 A second fault: once the first commit had returned, the retry got the first id, but the tablet did not join that board. The first such answer now joins it.
 
-**Left.** If clients write on both ids, both boards are listed. *Rejected on paper:* closing or renaming the duplicate by a transaction, which races with a write there; and moving its items, which supplies cannot do.
+**Left.** If clients write on both ids, both boards are listed: `safety/both_boards_of_repeated_creation_get_writes`. *Rejected on paper:* closing or renaming the duplicate by a transaction, which races with a write there; and moving its items, which supplies cannot do.
 
 **Tests.** `safety/board_creation_retry_creates_second_board`, `answers/retried_board_creation_leaves_board_absent`, and `repeated_requests/created_boards.rs`.
 
