@@ -39,18 +39,35 @@ A holder's delay of 48 to 72 hours now also restarts at the archive time of its 
 
 ## Results
 
-One run each. A repair is one task in one entry.
+One run each. A repair is one task in one entry. The rows marked * are of the first version, without the repair of open conflicts below.
 
-| load | conflicts | repairs: before | after | MB on all links: before | after |
-|---|--:|--:|--:|--:|--:|
-| `gateway` | 11,100 | 48,585 | 15,940 | 388 | 224 |
-| `uneven` | 1,480 | 5,771 | 2,463 | 109 | 87 |
-| 20 real nodes in a live mesh without an archive each move the same 100 tasks | 2,000 moves | 21,155 | 4,213 | 59 | 15 |
+| load | conflicts | repairs: before | after | MB on all links: before | after | pending, hours in all: before | after |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `gateway`* | 11,100 | 48,585 | 15,940 | 388 | 224 | 11,500 | 15,100 |
+| `uneven` | 1,480 | 5,771 | 2,319 | 109 | 87 | 1,250 | 2,240 |
+| `uneven` with seed 4242 | 1,210 | 6,931 | 1,920 | 100 | 70 | 890 | 1,860 |
+| 20 real nodes in a live mesh without an archive each move the same 100 tasks* | 2,000 moves | 21,155 | 4,213 | 59 | 15 | | |
 
-Five real nodes that sync with a gateway at once, and get 500 conflicts, wrote 2,500 repairs in each of three runs. They now wrote 680, 500 and 808. The meetings took 0.56 to 0.69 s, and now 0.64 to 0.91 s.
+Five real nodes that sync with a gateway at once, and get 500 conflicts, wrote 2,500 repairs in each of three runs. The first version wrote 680, 500 and 808. The meetings took 0.56 to 0.69 s, and then 0.64 to 0.91 s.
+
+## Tasks are pending for longer
+
+**The aim of no longer pending times is missed.** A tablet lists half as many tasks as pending, since the episodes within a meeting are gone, but their total time is 1.3 to 2.1 times as long. The figure is noisy:
+without sampling, the old code has 1,790 hours on `uneven`. Before, tablets also repaired the states in the middle of a catch-up, so some values reached the winning board hours earlier.
+
+| guess | change | pending hours: `uneven`; seed 4242 |
+|---|---|--:|
+| | The backoff alone | 2,290; not run |
+| The mate that goes first lacks the board of a stranded value. | The others then repair the tasks of their own step. | 2,190; 1,890 |
+| The skipped states had further conflicts. | They repair every open conflict on their boards. Kept. | 2,240; 1,860 |
+
+**Both guesses were wrong,** although a test shows the first case. The second change ends the wait of losing copies: all 38 minimum versions had a repair within minutes, and 161 of 291 before.
+The remaining guess is a value that a losing move carries over a stored board to one that the tablet lacks. Only a state in the middle has it in a slot. The log still has it, so a tablet
+could restore it as an archive does. That was neither checked nor built.
 
 ## Left
 
+- Ending a backoff when a session had sent `Synced` was tried, so that a listener would show the last pushes at once. Eight tablets in a mesh then wrote six repairs for each conflict. The end of a session ends it instead.
 - An archive repairs a relay's upload in parts, although the upload's end has the tablets' repairs.
 - The delay does not grow with load. With three runnable threads for each core, five tablets at a gateway all repaired the same 500 conflicts, and a `fleet run` of 60 tablets had
   as many repairs as before: 28,767 against 27,716, for 14,050 conflicts.

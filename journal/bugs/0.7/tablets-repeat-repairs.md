@@ -12,4 +12,4 @@ meets only relays also repaired each due slot after 48 to 72 hours, although an 
 **Test.** `meetings/repair_counts.rs`.
 
 **Cost.** On a local link, a step with an unrepaired conflict and the steps behind it show up to 2 s later. The replica applies such a step up to three times, and once more for each
-batch of repairs that arrives meanwhile. The protocol has a new message, `OtherSessions`, of 2 bytes.
+batch of repairs that arrives meanwhile. In simulated fleets, tasks are pending 1.3 to 2.1 times as long in all. The protocol has a new message, `OtherSessions`, of 2 bytes.

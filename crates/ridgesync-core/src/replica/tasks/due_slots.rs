@@ -138,7 +138,7 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
 }
 
 /// Makes each slot with an open conflict due at once. A backoff skips the states in which this device would have repaired them,
-/// and another tablet's repair can lack their boards. Without this, tasks are pending twice as long (journal/decisions/repair-backoff.md).
+/// and another tablet's repair can lack their boards (journal/decisions/repair-backoff.md).
 fn schedule_open_conflicts(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
     let deadlines = staging.state.repairs().deadlines().iter();
     let open = deadlines.filter(|(name, deadline_s)| {
