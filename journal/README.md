@@ -23,6 +23,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
 | [audit-campaigns](decisions/audit-campaigns.md) | The audit's campaigns and cases |
 | [baseline](decisions/baseline.md) | Commit `99d2743`, against which later versions are measured. |
+| [batched-repairs](decisions/batched-repairs.md) | An archive builds each task's repair once and on several threads, applies all in one step, and merges a long upload in parts. |
 | [benchmark-methods](decisions/benchmark-methods.md) | How the benchmarks prepare a season and Yrs |
 | [benchmark-workload](decisions/benchmark-workload.md) | Preparing an archive without playing the fleet. |
 | [board-labels](decisions/board-labels.md) | Labels that keep their dots, and joins that say whether to keep a closed board. |
@@ -112,7 +113,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [release-0.5-results](decisions/release-0.5-results.md) | Every figure that the manuals of 0.4.0 and 0.5.0 published. |
 | [release-0.6-results](decisions/release-0.6-results.md) | Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out. |
 | [release-0.6](decisions/release-0.6.md) | New simulator seeds, repeated runs of the checks on real nodes, and the installation outside the checkout. |
-| [repair-backoff](decisions/repair-backoff.md) | Tablets on local links wait a random time of up to 1 s before a repair, and take the first one that arrives. |
+| [repair-backoff](decisions/repair-backoff.md) | A random wait before a tablet's repair gave a third of the repairs in simulations, but tasks were pending up to twice as long. **It was undone,** and is in bd347276. |
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
@@ -191,6 +192,7 @@ Each has a file of its own.
 - [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
 - [An archive's memory for each session exceeded its limit by chance](bugs/0.7/archive-memory-exceeds-limit-by-chance.md)
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
+- [An archive repaired again after a restart](bugs/0.7/archive-repairs-again-after-restart.md)
 - [An archive overflowed its stack on the request of a tablet without an active board](bugs/0.7/archive-replans-without-end.md)
 - [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
 - [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
@@ -211,6 +213,7 @@ Each has a file of its own.
 - [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
 - [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
 - [A commit after the loss of two files hid a received write](bugs/0.7/commit-hides-received-past.md)
+- [A commit on an archive waited seconds for the merge of an upload](bugs/0.7/commit-waits-for-merge.md)
 - [The console's conditions, messages and names misled](bugs/0.7/console-conditions-and-names-mislead.md)
 - [The console hid alerts, and showed unsent ones as delivered](bugs/0.7/console-hides-alerts-and-their-delivery.md)
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
@@ -262,6 +265,7 @@ Each has a file of its own.
 - [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
+- [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
 - [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)

@@ -1,6 +1,6 @@
 # One repair for a conflict among tablets
 
-> Tablets on local links wait a random time of up to 1 s before a repair, and take the first one that arrives.
+> A random wait before a tablet's repair gave a third of the repairs in simulations, but tasks were pending up to twice as long. **It was undone,** and is in bd347276.
 
 ## Problem
 
@@ -26,7 +26,7 @@ and `uneven` is `--tablets 40 --hours 36 --workload uneven --seed 11`. Both were
 | Show the conflict's result without an entry | Rejected in move-rules.md. |
 | The lowest device id among the peers goes first | Not built. The tablets of a gateway do not know each other, and the first may lack a board. |
 | A timer in each session | Not built. With steady traffic one of them always ends soon. |
-| **A random delay in the replica** | Built. No tablet relies on another, so losing one costs nothing. |
+| **A random delay in the replica** | Built, and undone. No tablet relies on another, so losing one costs nothing. |
 | A stale repair does not make a slot due | Rejected on paper. Its winning key can be the only link to that copy, and a slot forgets the keys that it has settled. |
 | An archive withholds a relay's upload until its end | Not built. An edit would wait for another crew's backlog, and the hold-back would be the whole upload. |
 
@@ -64,6 +64,11 @@ without sampling, the old code has 1,790 hours on `uneven`. Before, tablets also
 **Both guesses were wrong,** although a test shows the first case. The second change ends the wait of losing copies: all 38 minimum versions had a repair within minutes, and 161 of 291 before.
 The remaining guess is a value that a losing move carries over a stored board to one that the tablet lacks. Only a state in the middle has it in a slot. The log still has it, so a tablet
 could restore it as an archive does. That was neither checked nor built.
+
+## Decision
+
+The backoff is not in the release. The aim allowed no longer pending times, it would have changed two promises on when a step shows, and real processes under load wrote as many repairs with it.
+It is worth restoring once the cause of the pending times is found. The descriptions above are of bd347276.
 
 ## Left
 

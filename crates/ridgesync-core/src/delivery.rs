@@ -77,9 +77,6 @@ pub enum Delivery {
     Download(DeviceId, Download),
     /// These entries of another archive stay invisible until its next such delivery, or the end of its download.
     Withheld(DeviceId, DotSet),
-    /// If set, other tablets can have the conflicts of the deliveries so far, so their repairs wait for a random delay of about
-    /// a second. Otherwise the present delay ends.
-    RepairBackoff(bool),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
     /// The snapshots of these joining boards that follow have all that the archives had at their join.

@@ -7,9 +7,4 @@
 **Cause.** Each tablet repaired a conflict on arrival, and those of one meeting get it at once. Their duplicates made slots due again, which caused further repairs. A holder that
 meets only relays also repaired each due slot after 48 to 72 hours, although an archive was in reach.
 
-**Fix.** A tablet [backs off](../../decisions/repair-backoff.md) before a repair. An archive time that relays bring restarts a holder's delay.
-
-**Test.** `meetings/repair_counts.rs`.
-
-**Cost.** On a local link, a step with an unrepaired conflict and the steps behind it show up to 2 s later. The replica applies such a step up to three times, and once more for each
-batch of repairs that arrives meanwhile. In simulated fleets, tasks are pending 1.3 to 2.1 times as long in all. The protocol has a new message, `OtherSessions`, of 2 bytes.
+**Open.** A [backoff](../../decisions/repair-backoff.md) before a repair was built and undone, since tasks were then pending 1.3 to 2.1 times as long.

@@ -57,14 +57,10 @@ fn ingest_delivery(
             if staging.downloads.delays_steps(now) && entries.iter().any(is_news) {
                 staging.downloads.release_steps();
             }
-            staging.repair_backoff.record_entries(&entries);
             let admitted = admit_entries(staging, entries)?;
             store_entries(staging, admitted)
         }
-        Delivery::NeededEntries(entries) => {
-            staging.repair_backoff.record_entries(&entries);
-            store_entries(staging, entries)
-        }
+        Delivery::NeededEntries(entries) => store_entries(staging, entries),
         Delivery::Recovered(entries) => recover_entries(staging, entries),
         Delivery::Coverage { scope, mut dots, removal_count } => {
             if removal_count != staging.store.get_removal_count() {
@@ -144,10 +140,6 @@ fn ingest_delivery(
         }
         Delivery::Withheld(peer, dots) => {
             staging.downloads.withhold_entries(peer, dots);
-            Ok(())
-        }
-        Delivery::RepairBackoff(is_enabled) => {
-            staging.repair_backoff.set_enabled(is_enabled);
             Ok(())
         }
         Delivery::JoinServed => {

@@ -22,11 +22,9 @@ impl<S: Store> Replica<S> {
         self.tasks.is_flush_due
     }
 
-    /// The monotonic time after `now` at which an open response times out or a backoff ends, and [`Replica::advance`] may have work again.
+    /// The monotonic time after `now` at which an open response times out, and [`Replica::advance`] may have work again.
     pub fn find_download_deadline_ms(&self, now: Time) -> Option<u64> {
-        let backoff_end_ms =
-            self.staging.repair_backoff.get_end_ms().map(|end_ms| end_ms.max(now.monotonic_ms + 1));
-        self.staging.downloads.find_deadline_ms(now).into_iter().chain(backoff_end_ms).min()
+        self.staging.downloads.find_deadline_ms(now)
     }
 
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.

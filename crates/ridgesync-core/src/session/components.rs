@@ -21,7 +21,6 @@ use super::peer_messages::{
     deliver_peer_boards, observe_request, receive_inventory, record_copies, record_first_copies,
     record_peer_names, record_stored_entries,
 };
-use super::repair_backoff::BackoffControl;
 use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
 use super::streams::UPLOAD;
@@ -62,7 +61,6 @@ pub(super) struct Components {
     offered_boards: Option<BoardSet>,
     pub reports: ReportExchange,
     pub movers: MoverNames,
-    backoff: BackoffControl,
     reassembly: Reassembly,
     retired_set_count: usize,
     upload: UploadReceiver,
@@ -108,7 +106,6 @@ impl Components {
             offered_boards: None,
             reports: ReportExchange::default(),
             movers: MoverNames::default(),
-            backoff: BackoffControl::default(),
             reassembly,
             retired_set_count: 0,
             upload: UploadReceiver::default(),
@@ -150,7 +147,6 @@ impl Components {
                 channel.sets.record_ack(channel.link.acked_bytes);
             }
             Message::AckRequest(_) => channel.link.is_ack_due = true,
-            Message::OtherSessions => self.backoff.has_peer_other_sessions = true,
             Message::LinkMeasured { is_uplink } => {
                 channel.link.record_class(is_uplink);
                 self.opening.remember_class(is_uplink, inputs, channel);
@@ -355,7 +351,6 @@ impl Components {
         {
             channel.deliveries.push(Delivery::Download(config.peer, download));
         }
-        self.backoff.observe_deliveries(first_index, inputs, channel);
         inputs.hub.update_link(|link| link.is_uplink = channel.link.is_uplink());
     }
 
@@ -393,7 +388,6 @@ impl Components {
             if !self.send_requests(inputs)? {
                 return Ok(());
             }
-            self.backoff.poll_report(inputs, &mut self.channel);
             self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
@@ -589,9 +583,7 @@ impl Components {
     /// Applies each event of the life cycle whose condition holds.
     fn advance_lifecycle(&mut self, inputs: &Inputs<'_>) {
         let (channel, now) = (&mut self.channel, inputs.now);
-        if (self.fetch.has_caught_up() || self.crew.is_served_by_leader(inputs, &self.peer))
-            && (channel.lifecycle.is_current() || !self.backoff.poll_backoff(inputs, channel))
-        {
+        if self.fetch.has_caught_up() || self.crew.is_served_by_leader(inputs, &self.peer) {
             channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);
         }
         let has_attachments_settled = self.poll_attachments(inputs);
@@ -605,8 +597,6 @@ impl Components {
         channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
         if is_synced
             && !channel.bounds.has_unsent_rows()
-            && channel.lifecycle.is_current()
-            && !self.backoff.poll_backoff(inputs, channel)
             && channel.lifecycle.apply_event(LifecycleEvent::RequestsFinished)
         {
             self.reassembly.remove_unused_part(&mut channel.deliveries);
@@ -646,7 +636,6 @@ impl Components {
                 && state.lacks_archived_entries()
         };
         if channel.lifecycle.is_current()
-            && (self.last_meeting.is_none() || state.repairs().backoff_end_ms().is_none())
             && (!self.fetch.is_awaiting_urgent() || awaits_only_joins())
             && (self.last_meeting.is_none_or(is_due) || config.is_peer_archive && state.is_stale_gateway())
         {

@@ -27,7 +27,6 @@ mod notices;
 mod opening;
 mod peer_messages;
 mod redial;
-mod repair_backoff;
 mod serve;
 mod sets;
 mod silence;

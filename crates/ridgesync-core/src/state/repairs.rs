@@ -13,9 +13,6 @@ pub(crate) struct RepairSchedule {
     deadlines: OrdMap<(BoardId, String), u64>,
     /// What the next pass of `replica::tasks::lost_moves` reads, if one is due.
     move_check_scope: Option<MoveCheckScope>,
-    /// In a view whose replica delays a step or a repair, the monotonic time by which that backoff ends.
-    #[serde(skip)]
-    backoff_end_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -48,20 +45,9 @@ impl RepairEvent {
 }
 
 impl RepairSchedule {
-    getters! {
-        deadlines: &OrdMap<(BoardId, String), u64>,
-        move_check_scope: Option<MoveCheckScope>,
-        backoff_end_ms: Option<u64>,
-    }
+    getters! { deadlines: &OrdMap<(BoardId, String), u64>, move_check_scope: Option<MoveCheckScope>, }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
-        Self { deadlines: image.repair_deadlines.clone(), ..Self::default() }
-    }
-}
-
-impl State {
-    /// Sets [`RepairSchedule::backoff_end_ms`].
-    pub fn publish_backoff(&mut self, end_ms: Option<u64>) {
-        self.repairs.backoff_end_ms = end_ms;
+        Self { deadlines: image.repair_deadlines.clone(), move_check_scope: None }
     }
 }

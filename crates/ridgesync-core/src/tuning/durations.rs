@@ -252,10 +252,6 @@ define_durations! {
     ReplicaDurations {
         /// A response that has delivered nothing for this long counts as interrupted.
         download_timeout_ms = 30_000, 3_000..=120_000;
-        /// The longest random delay of a repair that other tablets on local links can write too. It is positive.
-        max_repair_backoff_ms = 1_000, 1..=3_000;
-        /// Open downloads postpone the start of that delay by up to this.
-        max_backoff_extension_ms = 1_000, 0..=3_000;
         /// A holder that is neither an archive nor an author of a conflict waits at least this long with its repair.
         min_repair_delay_s = 48 * 3_600, 600..=72 * 3_600;
         /// It adds a random part of this, so that the holders of a board do not all write the same repair. It is

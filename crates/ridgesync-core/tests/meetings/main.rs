@@ -26,7 +26,6 @@ mod recoveries;
 mod refills;
 mod relayed_requests;
 mod relaying;
-mod repair_counts;
 mod repairs;
 mod repeated_requests;
 mod replication;

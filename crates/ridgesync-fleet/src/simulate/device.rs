@@ -139,7 +139,6 @@ impl<'a> Device<'a> {
                 self.start_process();
             }
             if self.is_running() {
-                self.host.advance_at_deadline();
                 self.serve_connections(batch_delay, is_parallel);
                 self.start_process();
             }
@@ -147,11 +146,7 @@ impl<'a> Device<'a> {
                 return false;
             }
             let own_time = match self.is_running() {
-                true => self
-                    .connections
-                    .values()
-                    .map(Connection::get_next_time)
-                    .fold(self.host.advance_deadline, Micros::min),
+                true => self.connections.values().map(Connection::get_next_time).min().unwrap_or(NEVER),
                 false => self.down_until,
             };
             let script_time = self.script.front().map_or(NEVER, |(at, _)| *at);

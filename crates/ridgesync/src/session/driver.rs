@@ -104,10 +104,9 @@ async fn drive_session(
 }
 
 /// Starts the steps, repairs and joins that wait for the rest of a response. A complete meeting can also end within one:
-/// that of a round which began before the peer's `Synced`. It also ends a backoff, so that the boards show all that the session has brought.
+/// that of a round which began before the peer's `Synced`.
 async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
-    let deliveries =
-        vec![Delivery::Download(handle.peer.device, Download::Idle), Delivery::RepairBackoff(false)];
+    let deliveries = vec![Delivery::Download(handle.peer.device, Download::Idle)];
     // A failure ends every such wait.
     let _ = host.writer.ingest(deliveries, None).await;
 }

@@ -10,8 +10,6 @@ pub struct Invalidations {
     is_frontier_outdated: bool,
     /// Whether anything but a local transaction has changed the boards.
     may_have_inconsistencies: bool,
-    /// Whether this device has backed off from a repair, and has not looked for the conflicts that remain.
-    may_have_open_conflicts: bool,
     /// The boards that may have slots that became due, or stopped being due.
     changed_boards: BoardSet,
     /// The boards that were installed have replayed no entry of this cut.
@@ -26,7 +24,6 @@ impl Invalidations {
         Self {
             is_frontier_outdated: false,
             may_have_inconsistencies: true,
-            may_have_open_conflicts: false,
             changed_boards: state.active().clone(),
             replayed_cut: None,
             measured_update_count: None,
@@ -64,11 +61,6 @@ impl Invalidations {
         self.may_have_inconsistencies = true;
     }
 
-    /// Has each conflict that remains after the backoff repaired at once.
-    pub fn mark_open_conflicts(&mut self) {
-        self.may_have_open_conflicts = true;
-    }
-
     /// Has the cached boards and snapshots measured again.
     pub fn mark_cached_boards(&mut self) {
         self.measured_update_count = None;
@@ -84,10 +76,6 @@ impl Invalidations {
 
     pub fn take_inconsistencies(&mut self) -> bool {
         std::mem::take(&mut self.may_have_inconsistencies)
-    }
-
-    pub fn take_open_conflicts(&mut self) -> bool {
-        std::mem::take(&mut self.may_have_open_conflicts)
     }
 
     pub fn take_changed_boards(&mut self) -> BoardSet {

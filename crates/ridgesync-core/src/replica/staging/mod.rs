@@ -4,7 +4,6 @@ pub mod author;
 pub mod downloads;
 pub mod invalidations;
 mod journal;
-pub mod repair_backoff;
 mod unlisted;
 
 use std::sync::Arc;
@@ -12,13 +11,12 @@ use std::sync::Arc;
 use self::author::Author;
 use self::downloads::Downloads;
 use self::invalidations::Invalidations;
-use self::repair_backoff::RepairBackoff;
 use self::unlisted::{find_unlisted_transactions, get_listed_state};
 use super::duplicates::separate_released_requests;
 use super::names::upgrade_labels;
 use crate::state::{Event, State, UpgradeEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
-use crate::{Change, Download, Time, View};
+use crate::{Change, View};
 
 /// The store and the state with the mutations since the last flush, and what the next flush needs of those.
 #[derive(Debug)]
@@ -28,7 +26,6 @@ pub struct Staging<S> {
     pub state: State,
     pub author: Author,
     pub downloads: Downloads,
-    pub repair_backoff: RepairBackoff,
     pub invalidations: Invalidations,
     /// The wall time of the latest commit, ingest or advance.
     pub wall_s: u64,
@@ -53,7 +50,6 @@ impl<S: Store> Staging<S> {
             store,
             author,
             downloads: Downloads::default(),
-            repair_backoff: RepairBackoff::default(),
             invalidations: Invalidations::new(&state),
             wall_s: 0,
             flushed: View(Arc::new(state.clone()), None),
@@ -81,7 +77,6 @@ impl<S: Store> Staging<S> {
 
     /// Makes the staged state the flushed one. Clients read `converted` in its place, if it is given.
     pub fn publish_state(&mut self, converted: Option<Arc<State>>) {
-        self.state.publish_backoff(self.repair_backoff.get_max_end_ms());
         self.state.prepare_view(&self.store, converted);
         self.flushed = View(self.state.create_immutable_copy(), None);
     }
@@ -94,7 +89,6 @@ impl<S: Store> Staging<S> {
             state,
             author,
             downloads,
-            repair_backoff,
             invalidations,
             wall_s: _,
             flushed: View(flushed, _),
@@ -109,7 +103,6 @@ impl<S: Store> Staging<S> {
         state.mark_shared(&shared);
         // The host can drop the end of a response with the failed work. One that continues reports itself again.
         *downloads = Downloads::default();
-        *repair_backoff = RepairBackoff::default();
         *invalidations = Invalidations::new(state);
         journal_record.clear();
         changes.clear();
@@ -180,17 +173,6 @@ impl<S: Store> Staging<S> {
         change.cursor = self.state.advance_cursor(&change);
         change.cut = self.state.visible().to_dots();
         self.changes.push(change);
-    }
-
-    /// Has a repair wait for the backoff, which starts unless it runs.
-    pub fn await_backoff(&mut self, now: Time) {
-        let (random, durations) = (self.author.draw_random(), self.state.settings().tuning.replica);
-        self.repair_backoff.start_timer(
-            random,
-            self.downloads.is_open(Download::Other, now),
-            &durations,
-            now,
-        );
     }
 
     /// Whether this device writes repairs at all. A gateway's boards are only a cache.

@@ -11,10 +11,7 @@ use crate::store::{Store, StoreError};
 
 /// Drops the archived entries that are held back, if they are too many and no response is about to release them.
 pub fn limit_backlog(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
-    if !staging.state.role().is_tablet()
-        || staging.downloads.is_open(Download::Other, now)
-        || staging.repair_backoff.holds_step(now)
-    {
+    if !staging.state.role().is_tablet() || staging.downloads.is_open(Download::Other, now) {
         return Ok(());
     }
     staging.state.count_backlog(&staging.store)?;

@@ -48,27 +48,19 @@ pub fn repair_slots(
     if !staging.writes_repairs()
         || staging.state.replacements().shows_written_off()
         || staging.downloads.is_open(Download::Other, now)
-        || staging.repair_backoff.holds_step(now)
     {
         return Ok(false);
     }
     schedule_repairs(staging, now)?;
-    if staging.invalidations.take_open_conflicts() {
-        schedule_open_conflicts(staging)?;
-    }
     let archive_meetings =
         staging.state.freshness().meetings().values().filter(|(_, is_archive)| *is_archive);
-    let relayed_s = staging.state.get_current_archive_time().map(|archive_time| archive_time.time_s);
-    let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).chain(relayed_s).max();
+    let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).max();
     let durations = staging.state.settings().tuning.replica;
     let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, &durations, now.wall_s);
     let deadlines = staging.state.repairs().deadlines().iter().filter(|(_, deadline)| has_passed(**deadline));
     let max_count = if staging.state.role().is_archive() { MAX_ARCHIVE_STEP_COUNT } else { MAX_SLOT_COUNT };
     let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(max_count).collect();
     if names.is_empty() {
-        return Ok(false);
-    } else if staging.repair_backoff.delays_repairs(now) {
-        staging.await_backoff(now);
         return Ok(false);
     }
     staging.record(RepairEvent::Scheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
@@ -137,35 +129,20 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
     if updates.is_empty() { Ok(()) } else { staging.record(RepairEvent::Scheduled(updates)) }
 }
 
-/// Makes each slot with an open conflict due at once. A backoff skips the states in which this device would have repaired them,
-/// and another tablet's repair can lack their boards (journal/decisions/repair-backoff.md).
-fn schedule_open_conflicts(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
-    let deadlines = staging.state.repairs().deadlines().iter();
-    let open = deadlines.filter(|(name, deadline_s)| {
-        **deadline_s != IMMEDIATE_DEADLINE_S && has_open_conflict(&staging.state, name)
-    });
-    let updates = Vec::from_iter(open.map(|(name, _)| (name.clone(), Some(IMMEDIATE_DEADLINE_S))));
-    if updates.is_empty() { Ok(()) } else { staging.record(RepairEvent::Scheduled(updates)) }
-}
-
 /// See [`SlotData::needs_verdict`].
 fn needs_verdict(state: &State, (board, id): &SlotName) -> bool {
     state.boards()[board].slots_with_id(id.as_bytes()).any(|slot| slot.parse().needs_verdict(*board))
 }
 
-/// Whether no archive is known, or the slots with `name` have an open conflict.
-fn needs_own_repair(state: &State, name: &SlotName) -> bool {
-    state.archived().is_empty() || has_open_conflict(state, name)
-}
-
-/// Whether a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most other slots are due only
-/// because of duplicate repairs.
-fn has_open_conflict(state: &State, (board, id): &SlotName) -> bool {
-    state.boards().get(board).into_iter().flat_map(|slots| slots.slots_with_id(id.as_bytes())).any(|slot| {
-        let data = slot.parse();
-        (data.has_departed(*board) && !data.content.fields.is_empty())
-            || slot.can_add_verdict(*board, state.boards())
-    })
+/// Whether no archive is known, or a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most
+/// other slots are due only because of duplicate repairs.
+fn needs_own_repair(state: &State, (board, id): &SlotName) -> bool {
+    state.archived().is_empty()
+        || state.boards()[board].slots_with_id(id.as_bytes()).any(|slot| {
+            let data = slot.parse();
+            (data.has_departed(*board) && !data.content.fields.is_empty())
+                || slot.can_add_verdict(*board, state.boards())
+        })
 }
 
 /// The members of `slots` that this device changed in an unarchived transaction of a client. The archive that has the
@@ -215,9 +192,8 @@ fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, i
     before != after && before.iter().map(|(slot, _)| slot).eq(after.iter().map(|(slot, _)| slot))
 }
 
-/// A meeting with an archive restarts a holder's delay, and so does a later cut of one that relays have brought. That archive
-/// repairs the same conflicts, so a slot that stays due here is so only through the order of its slices, unless the archive is lost
-/// (journal/decisions/items-and-repair.md).
+/// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
+/// due here is so only through the order of its slices, unless the archive is lost (journal/decisions/items-and-repair.md).
 fn has_deadline_passed(
     deadline_s: u64,
     archive_met_s: Option<u64>,

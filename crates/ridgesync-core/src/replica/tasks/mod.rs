@@ -51,9 +51,9 @@ use self::write_offs::apply_write_offs;
 use super::alerts::{expire_alerts, follow_alert_scopes};
 use super::duplicates::{index_released_entries, report_used_boards};
 use super::staging::Staging;
+use crate::Time;
 use crate::state::{RelayEvent, State};
 use crate::store::{Store, StoreError};
-use crate::{Download, Time};
 
 /// A task of [`Tasks::advance`].
 #[derive(Clone, Copy, Debug)]
@@ -136,7 +136,6 @@ impl Tasks {
     /// Runs one step of the first task in [`ADVANCE_ORDER`] that has work. Returns whether there may be more.
     pub fn advance(&mut self, staging: &mut Staging<impl Store>, now: Time) -> Result<bool, StoreError> {
         staging.state.record_wall_time(now.wall_s);
-        staging.repair_backoff.start_step(staging.downloads.is_open(Download::Other, now), now);
         for task in ADVANCE_ORDER {
             if self.run_step(task, staging, now)? {
                 return Ok(true);
@@ -144,7 +143,6 @@ impl Tasks {
         }
         // Only now is it known which snapshots this device still needs, and which it keeps for others.
         staging.downloads.record_idle_step();
-        staging.repair_backoff.record_idle_step();
         publish_join_request(staging, now)?;
         measure_cached_boards(staging);
         drop_unneeded_snapshots(staging, now.wall_s)?;

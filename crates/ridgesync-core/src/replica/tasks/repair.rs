@@ -4,8 +4,7 @@
 use super::births::BirthAssignment;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{
-    Inconsistencies, Slot, TaskIndex, TaskRepair, add_wall_time, build_task_repairs, collect_slices,
-    join_repairs,
+    Slot, TaskIndex, TaskRepair, add_wall_time, build_task_repairs, collect_slices, join_repairs,
 };
 use crate::replica::log::{Slices, append_entries, append_entry};
 use crate::replica::staging::Staging;
@@ -68,18 +67,11 @@ impl ImmediateRepair {
         self.births.translate_late_entries(state, store, added)
     }
 
-    /// What the changes since the last step need, unless a board is provisional. If that is anything, the caller must undo them.
-    pub fn find_new_inconsistencies(
-        &mut self,
-        staging: &mut Staging<impl Store>,
-    ) -> Result<Inconsistencies, StoreError> {
-        let needs_check =
-            !self.births.mark_provisional_boards(staging)? && staging.invalidations.take_inconsistencies();
-        Ok(if needs_check {
-            self.task_index.update(staging.state.boards())
-        } else {
-            Inconsistencies::default()
-        })
+    /// Whether the changes since the last step need a repair, and no board is provisional. If they do, the caller must undo them.
+    pub fn has_new_inconsistency(&mut self, staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
+        Ok(!self.births.mark_provisional_boards(staging)?
+            && staging.invalidations.take_inconsistencies()
+            && !self.task_index.update(staging.state.boards()).is_empty())
     }
 
     /// Repairs each task that the boards show twice, or without a value that another of them has applied. Call it

@@ -5,7 +5,6 @@ use std::cell::LazyCell;
 use super::repair::ImmediateRepair;
 use crate::causality::Walker;
 use crate::replica::staging::Staging;
-use crate::replica::staging::repair_backoff::StepPermit;
 use crate::state::{KnownCut, LoadedStep, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{Cut, Dot, DotSet, Time};
@@ -18,9 +17,6 @@ const MERGE_LENGTH_PER_DEVICE: usize = 256 << 10;
 
 /// The most bytes of a merge that one call walks.
 const MAX_ARCHIVE_WALK_LENGTH: usize = 2 << 20;
-
-/// The most steps that one call applies to find the repair that the first of them needs.
-const MAX_RETRY_STEP_COUNT: usize = 16;
 
 /// The frontier: what is known about the entries above the visible cut.
 #[derive(Debug, Default)]
@@ -41,7 +37,6 @@ pub struct CutExtension {
 impl CutExtension {
     /// Does one unit of extending the visible cut, and returns whether there was any. A tablet takes back the first step of a
     /// download that needs a repair, and applies it with the rest, which probably has that repair (journal/decisions/move-rules.md).
-    /// It also takes such a step back for a backoff, in which another tablet's repair can arrive.
     pub fn run_step(
         &mut self,
         staging: &mut Staging<impl Store>,
@@ -51,49 +46,28 @@ impl CutExtension {
         if staging.downloads.delays_steps(now) || self.is_merge_full(staging) {
             return Ok(false);
         }
-        let permit = staging.repair_backoff.poll_step(now);
-        if permit == StepPermit::Denied {
-            return Ok(false);
-        }
         // A repair would copy the keys and values of written-off entries, so such a step waits for the rebase.
-        let awaits_download =
+        let may_undo_step =
             staging.downloads.may_undo_step(now) || staging.state.replacements().shows_written_off();
-        let may_undo_step = (awaits_download || staging.repair_backoff.delays_repairs(now))
-            && !staging.state.role().is_archive()
-            && staging.writes_repairs();
-        if may_undo_step {
-            repair.run_step(staging)?;
+        if staging.state.role().is_archive() || !staging.writes_repairs() || !may_undo_step {
+            let has_worked = self.extend_visible_cut(staging, repair, now)?;
+            if !has_worked {
+                staging.downloads.record_catch_up();
+                self.free_merge_length = None;
+            }
+            return Ok(has_worked);
         }
-        let undo_point = may_undo_step.then(|| staging.create_undo_point());
+        repair.run_step(staging)?;
+        let undo_point = staging.create_undo_point();
         let has_worked = self.extend_visible_cut(staging, repair, now)?;
-        for _ in (1..MAX_RETRY_STEP_COUNT).take_while(|_| permit == StepPermit::Retry) {
-            if !self.extend_visible_cut(staging, repair, now)? {
-                break;
-            }
+        if !repair.has_new_inconsistency(staging)? {
+            return Ok(has_worked);
         }
-        if let Some(undo_point) = undo_point
-            && let inconsistencies = repair.find_new_inconsistencies(staging)?
-            && !inconsistencies.is_empty()
-        {
-            staging.undo_events(undo_point);
-            // The index must find the conflict again when the step returns.
-            repair.update_index(&staging.state);
-            if awaits_download {
-                staging.downloads.record_undone_step();
-                return Ok(false);
-            }
-            if !inconsistencies.slots.is_empty() {
-                staging.invalidations.mark_open_conflicts();
-            }
-            staging.await_backoff(now);
-            staging.repair_backoff.record_undone_step();
-            return Ok(true);
-        }
-        if !has_worked {
-            staging.downloads.record_catch_up();
-            self.free_merge_length = None;
-        }
-        Ok(has_worked)
+        staging.undo_events(undo_point);
+        // The index must find the conflict again when the step returns.
+        repair.update_index(&staging.state);
+        staging.downloads.record_undone_step();
+        Ok(false)
     }
 
     /// Lets the cut grow again if it has waited for the repairs of a full merge, and returns whether it has.

@@ -31,7 +31,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 46;
+const MESSAGE_KIND_COUNT: u64 = 45;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -140,8 +140,6 @@ pub(super) enum Message {
     CopiesStored(Vec<u8>),
     /// A part of a list of notices under zstd. It needs no base.
     NoticeChunk(Chunk),
-    /// On a local link: the sender has other such sessions, and passes on the repairs that they bring.
-    OtherSessions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -269,7 +269,6 @@ fn list_messages() -> Vec<Message> {
         Message::CopiesOffered(vec![1, 2]),
         Message::CopiesStored(vec![1, 2]),
         Message::NoticeChunk(Chunk { hash: 1, total_length: 2, offset: 0, bytes: bytes() }),
-        Message::OtherSessions,
     ]
 }
 

@@ -19,7 +19,7 @@ pub use self::forks::ForkLog;
 use self::retries::SentRequest;
 use super::environment::{Environment, START_WALL_S};
 use super::store::SimulatedStore;
-use super::time::{Micros, NEVER, SECOND, to_seconds};
+use super::time::{Micros, SECOND, to_seconds};
 use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder, Traffic};
 use crate::scenario::{Operation, ResolvedOperation, resolve_picks};
 
@@ -59,8 +59,6 @@ pub struct Host<'a> {
     start_count: u64,
     read_count: usize,
     next_maintenance: Micros,
-    /// When the replica has work without a delivery.
-    pub advance_deadline: Micros,
     /// Present if `replica` is a fork.
     fork_log: Option<ForkLog>,
 }
@@ -117,7 +115,6 @@ impl<'a> Host<'a> {
             start_count: 0,
             read_count: 0,
             next_maintenance: 0,
-            advance_deadline: NEVER,
             fork_log: None,
         }
     }
@@ -205,14 +202,6 @@ impl<'a> Host<'a> {
         self.write_and_record(ingest)
     }
 
-    /// Advances the replica if a backoff or the timeout of a download has ended.
-    pub fn advance_at_deadline(&mut self) {
-        if self.now >= self.advance_deadline {
-            self.advance_deadline = NEVER;
-            self.write_and_record(|_, _| Ok(()));
-        }
-    }
-
     /// Runs the periodic work if it is due.
     pub fn maintain_replica(&mut self) {
         if self.now >= self.next_maintenance {
@@ -275,11 +264,7 @@ impl<'a> Host<'a> {
             let (now, replica) = (self.get_time(), &mut self.replica);
             let error =
                 match mutation(replica, now).and_then(|value| Ok((value, settle_replica(replica, now)?))) {
-                    Ok(result) => {
-                        let deadline_ms = replica.find_download_deadline_ms(now);
-                        self.advance_deadline = deadline_ms.map_or(NEVER, |deadline_ms| deadline_ms * 1000);
-                        return Some(result);
-                    }
+                    Ok(result) => return Some(result),
                     Err(error) => error,
                 };
             assert!(self.environment.options.disk_faults > 0, "device {} failed: {error}", self.index);
