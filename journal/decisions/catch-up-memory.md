@@ -22,7 +22,25 @@ was also steps without a dictionary, at about three times the bytes of a state t
 - **An archive's relay data** is always read in batches above 512 KiB, through a weak reference to the shared bodies.
 - **Frames** that are encoded ahead now release their reservation as the link takes them.
 
+- **Coalescing** kept every parsed operation of a board, at 1.2 kB each, which no limit counted. It now keeps each one's key and bytes, and parses it again. The first parse
+  also builds the dictionary, which had its own pass. So the number of parses is the same, and the slices are grouped by board once. That gain in CPU time was not measured by itself.
+
+## Results
+
+One run each, of builds without link-time optimization on a loaded machine. The figures before are the review's.
+
+| | before | after |
+|---|--:|--:|
+| An archive's peak for eight tablets that lack 500 MB, MB | 7,000 | 226 |
+| A relay's peak for one catch-up of 400 MB, MB | 1,290 | under 640 |
+
+Forty `uneven` tablets without relay data got 40 transfers before and after, with a median of 651 and 633 kB. The archive's peak was 1,868 and 1,724 MB.
+The later build also has a cheaper encoder, so neither difference is this change's own.
+
+**Cost.** A response in batches reads its bodies from the log a second time, unless the shared history has them. Not measured.
+
 ## Left
 
+- Ten times those sizes were not run, and neither were 200 tablets. Their target of 2 GB is probably still missed: burst-memory.md attributes only a fifth of the peak to the planners.
 - A response still keeps its headers, and reads the index of its whole span. That is about 80 bytes for each entry, outside the limit.
 - The limit counts a transfer's entries, and not its difference and its models.

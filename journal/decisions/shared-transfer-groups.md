@@ -16,6 +16,10 @@ Everything before the encoding is about a third of that, so no cache of it can g
 A wait of one second was the sign of a scarce CPU. It counted from the request, so with long uploads it would also hold on an idle archive. It now counts from the end of the upload.
 The longest responses get a planner at once however long the queue is, so 64 waiting requests are a second sign.
 
+**Not measured** at full size by itself. Mates that all reach one archive need 800 encodings for 2,000 tablets. The cost is the longer shared transfer for more tablets, and up to 20 s behind a mate's stalled upload.
+
+**The wrong guess** was that long uploads had prevented nearly all sharing. The run with four shared transfers had been prepared wrongly.
+
 ## Not built
 
 | option | estimate |

@@ -36,11 +36,11 @@ use crate::{DeviceInfo, NodeConfig, SessionKind, SyncOptions};
 /// Each thread keeps an allocator arena, and a tablet has few busy sessions.
 const MAX_TABLET_PLANNER_COUNT: usize = 3;
 
-/// A planner holds all entries of a catch-up, 100 MB for a long one, before it can shorten that. So this bounds an
-/// archive's memory on any machine (journal/decisions/catch-up-cpu.md).
+/// A planner holds the difference and the models of a catch-up, beside its entries. So this bounds an archive's memory
+/// on any machine (journal/decisions/catch-up-cpu.md).
 const MAX_ARCHIVE_PLANNER_COUNT: usize = 16;
 
-/// A catch-up gets shorter, and costs more bytes, if the others hold most of `Tuning::max_planned_bytes`. So that is at least
+/// A catch-up waits, or costs more bytes, if the others hold most of `Tuning::max_planned_bytes`. So that is at least
 /// this much for each planner.
 const PLANNED_BYTES_PER_PLANNER: usize = 64 << 20;
 
@@ -105,7 +105,7 @@ impl SessionHost {
             hub_version,
             compute_pool: ComputePool::start(planner_count + 1)?,
             work_queue: WorkQueue::new(planner_count),
-            upload_queue: WorkQueue::new(MAX_UPLOAD_COUNT),
+            upload_queue: WorkQueue::with_fixed_count(MAX_UPLOAD_COUNT),
         })
     }
 

@@ -15,9 +15,9 @@ use tokio::sync::oneshot;
 type Rank = (Option<PendingWork>, u64);
 
 /// Beyond this many planners, each further one needs `SESSIONS_PER_PLANNER` sessions. A planner takes ten times the memory
-/// of a session that waits, and a link takes far longer to carry a response than a planner to encode three.
-const MIN_PLANNER_COUNT: usize = 4;
-const SESSIONS_PER_PLANNER: usize = 3;
+/// of a session that waits, and a link takes far longer to carry a response than a planner to encode four.
+const MIN_PLANNER_COUNT: usize = 3;
+const SESSIONS_PER_PLANNER: usize = 4;
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub(super) struct WorkQueue(Arc<Mutex<State>>);
 struct State {
     /// At most this many calls may plan or encode at once. One more call may run if it is short.
     planner_count: usize,
+    /// As many may, however few sessions are registered.
+    min_planner_count: usize,
     session_count: usize,
     running_count: usize,
     waiters: BTreeMap<Rank, oneshot::Sender<Permit>>,
@@ -43,9 +45,20 @@ pub(super) struct Permit {
 }
 
 impl WorkQueue {
+    /// A queue whose number of planners follows its registered sessions, up to `planner_count`.
     pub(super) fn new(planner_count: usize) -> Self {
+        Self::from_counts(MIN_PLANNER_COUNT, planner_count)
+    }
+
+    /// A queue that needs no registered session for its `permit_count` permits.
+    pub(super) fn with_fixed_count(permit_count: usize) -> Self {
+        Self::from_counts(permit_count, permit_count)
+    }
+
+    fn from_counts(min_planner_count: usize, planner_count: usize) -> Self {
         Self(Arc::new(Mutex::new(State {
             planner_count,
+            min_planner_count,
             session_count: 0,
             running_count: 0,
             waiters: BTreeMap::new(),
@@ -73,7 +86,7 @@ impl WorkQueue {
 
     fn grant_permits(&self, state: &mut State) {
         let planner_count =
-            state.planner_count.min(MIN_PLANNER_COUNT.max(state.session_count / SESSIONS_PER_PLANNER));
+            state.planner_count.min(state.min_planner_count.max(state.session_count / SESSIONS_PER_PLANNER));
         while let Some(waiter) = state.waiters.first_entry() {
             let (work, has_planner) =
                 (waiter.key().0.map(|pending| pending.work), state.running_count < planner_count);
@@ -146,7 +159,7 @@ mod tests {
 
     #[test]
     fn the_number_of_planners_follows_the_number_of_sessions() {
-        for (session_count, expected) in [(3, 3), (6, 4), (18, 6), (60, 16)] {
+        for (session_count, expected) in [(2, 2), (6, 3), (24, 6), (80, 16)] {
             let queue = WorkQueue::new(16);
             let _guards = Vec::from_iter((0..session_count).map(|_| queue.register_session()));
             let acquire_permit =
@@ -154,6 +167,13 @@ mod tests {
             let permits = Vec::from_iter((0..session_count).filter_map(acquire_permit));
             assert_eq!(permits.len(), expected, "session_count {session_count}");
         }
+    }
+
+    #[test]
+    fn a_fixed_count_needs_no_registered_session() {
+        let queue = WorkQueue::with_fixed_count(96);
+        let acquire_permit = |index| poll_waiter(&mut create_waiter(&queue, (Some(Work::CatchUp), index)));
+        assert_eq!(Vec::from_iter((0..100).filter_map(acquire_permit)).len(), 96);
     }
 
     #[test]
