@@ -66,11 +66,20 @@ impl AttachmentStore for Attachments {
         let Some(known) = index.get_entry(id).map(|entry| entry.flags) else { return };
         let mut merged = Flags { is_forwarded: true, ..known };
         if !self.is_archive {
-            merged.merge_archival(offer.addition_id, offer.is_archived);
+            merged
+                .merge_archival(offer.addition_id, offer.is_archived || index.confirmations.contains(offer));
         }
         if merged != known {
             self.update_flags(&mut index, id, |flags| *flags = merged);
         }
+    }
+
+    fn is_addition_confirmed(&self, offer: AttachmentOffer) -> bool {
+        let index = self.index.lock();
+        index
+            .find_offer(offer.id)
+            .is_some_and(|copy| copy.is_archived && copy.addition_id == offer.addition_id)
+            || index.confirmations.contains(offer)
     }
 
     fn verify_attachment(&self, id: AttachmentId) -> bool {

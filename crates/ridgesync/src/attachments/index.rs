@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, Downloader};
 use serde::{Deserialize, Serialize};
 
+use super::confirmations::Confirmations;
 use super::format::{Flags, HEADER_LENGTH};
 
 /// The most requests of this device, and the most that it carries. The oldest gives way.
@@ -75,6 +76,7 @@ pub(super) struct Index {
     /// Whether the last download that this device needed had no room. Sessions repeat it, and only the first failure is logged.
     pub lacks_room: bool,
     pub requests: BTreeMap<AttachmentId, Request>,
+    pub confirmations: Confirmations,
 }
 
 impl Entry {

@@ -2,6 +2,7 @@
 //!
 //! `format` encrypts and verifies them, `index` says which ones a device keeps, and `store` has their files.
 
+mod confirmations;
 mod downloads;
 mod format;
 mod index;

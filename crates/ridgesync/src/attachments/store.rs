@@ -13,6 +13,7 @@ use ridgesync_core::items::BlobHash;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest};
 
+use super::confirmations::Confirmations;
 use super::format::{
     AttachmentFile, AttachmentReader, Damage, Flags, HEADER_LENGTH, compute_id, compute_size,
     generate_addition_id, is_valid_length, read_header,
@@ -58,6 +59,7 @@ impl Attachments {
         let mut index = Index::new(is_archive);
         let requests = fs::read(directory.join(REQUESTS_FILE_NAME)).unwrap_or_default();
         index.requests = postcard::from_bytes(&requests).unwrap_or_default();
+        index.confirmations = Confirmations::load(&directory);
         for path in fs::read_dir(&directory).into_iter().flatten().flatten().map(|file| file.path()) {
             match load_entry(&path, is_archive) {
                 Ok(Some((id, entry))) if index.find_offer(id).is_none() => index.insert_entry(id, entry),
@@ -244,6 +246,16 @@ impl Attachments {
         }
     }
 
+    /// An archived offer for each addition of a complete attachment that is known to be confirmed.
+    pub(crate) fn list_confirmed_additions(&self) -> Vec<AttachmentOffer> {
+        let index = self.index.lock();
+        let earlier = index.confirmations.iter().filter_map(|(id, addition_id)| {
+            Some(AttachmentOffer { addition_id, is_archived: true, ..index.find_offer(id)? })
+        });
+        let copies = index.list_ids().filter_map(|id| index.find_offer(id));
+        copies.filter(|copy| copy.is_archived).chain(earlier).collect()
+    }
+
     /// Counts as a use of the attachment if it is used here. The header is not synced, since earlier flags still keep an own addition.
     pub(super) fn update_flags(&self, index: &mut Index, id: AttachmentId, update: impl FnOnce(&mut Flags)) {
         let Some(mut entry) = index.remove_entry(id) else { return };
@@ -252,6 +264,9 @@ impl Attachments {
         entry.last_use_s = self.clock.now().wall_s;
         let (flags, length) = (entry.flags, entry.length);
         index.insert_entry(id, entry);
+        if previous.is_archived && flags.addition_id != previous.addition_id {
+            index.confirmations.insert(id, previous.addition_id, &self.directory);
+        }
         if flags != previous {
             let _ = open_file(&path, id, length).and_then(|file| file.write_header(flags));
             self.publish_change();

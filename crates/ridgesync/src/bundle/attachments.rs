@@ -18,7 +18,7 @@ const PART_LENGTH: usize = 1 << 20;
 pub(crate) struct Manifest {
     /// Their bytes follow.
     pub offers: Vec<AttachmentOffer>,
-    /// All that the writer has and knows to be archived.
+    /// The additions that the writer knows to be archived, of the attachments that it has.
     archived: Vec<AttachmentOffer>,
     requests: Vec<AttachmentRequest>,
 }
@@ -46,10 +46,9 @@ impl Manifest {
         }
         offers.sort_unstable_by_key(|offer| offer.id);
         offers.dedup();
-        let archived = store.list_offers(OfferScope::All).into_iter().filter(|offer| offer.is_archived);
         Ok(Self {
             offers,
-            archived: archived.collect(),
+            archived: store.list_confirmed_additions(),
             requests: store.list_requests().into_iter().filter(|request| !request.is_for_archive()).collect(),
         })
     }

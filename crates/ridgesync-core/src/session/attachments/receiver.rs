@@ -232,7 +232,7 @@ impl Receiver {
             {
                 store.record_holder(*offer);
             }
-            let is_archived = is_archive || (copy.is_archived && copy.addition_id == offer.addition_id);
+            let is_archived = is_archive || store.is_addition_confirmed(*offer);
             if (!std::mem::replace(is_confirmed, true) || is_archived) && !offer.is_archived {
                 offer.is_archived = is_archived;
                 stored.push(*offer);

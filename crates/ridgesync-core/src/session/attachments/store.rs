@@ -102,6 +102,9 @@ pub trait AttachmentStore: Send + Sync {
     /// Records that a peer stores `offer`. A tablet's copy becomes archived only if it has the same `addition_id`.
     fn record_holder(&self, offer: AttachmentOffer);
 
+    /// Whether this device knows that an archive has confirmed the `addition_id` of `offer`, although its copy may have another.
+    fn is_addition_confirmed(&self, offer: AttachmentOffer) -> bool;
+
     /// Reads all of `id`, and returns whether it is complete and intact. A damaged attachment becomes incomplete.
     fn verify_attachment(&self, id: AttachmentId) -> bool;
 
