@@ -9,7 +9,7 @@ import signal
 from support.case import IS_CONTROL, check_condition
 from support.cli import run_cli
 from support.clocks import DAY_S, set_persistent_clocks
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, sync_through
 from support.operations import build_draw, build_random_text, build_set, build_supply
@@ -29,6 +29,7 @@ path = get_database_path(archive)
 offset = path.read_bytes().find(b"marker-010")
 assert offset >= 0, "the database lacks the marker"
 if not IS_CONTROL:
+    remove_log_mirror(archive)
     flip_byte(path, offset)
 archive.start()
 

@@ -8,7 +8,7 @@ import signal
 
 from support.api import read_count
 from support.case import IS_CONTROL, check_condition
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder
 from support.operations import build_create, build_draw, build_random_text, build_supply
@@ -28,6 +28,7 @@ mate.commit_operations(build_draw(board, 1))
 mate.sync_with(archive, metered=True)
 archive.kill(signal.SIGTERM)
 if not IS_CONTROL:
+    remove_log_mirror(archive)
     path = get_database_path(archive)
     flip_byte(path, max(path.read_bytes().find(note[start : start + 32].encode()) for start in (6000, 6100)))
 archive.start()

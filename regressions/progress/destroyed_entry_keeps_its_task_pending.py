@@ -5,7 +5,7 @@
 import signal
 
 from support.case import IS_CONTROL, check_condition
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_move, build_random_text, build_set
@@ -24,6 +24,7 @@ def run_scenario(has_old_entries):
     retired.kill()
     archive.kill(signal.SIGTERM)
     if not IS_CONTROL:
+        remove_log_mirror(archive)
         path = get_database_path(archive)
         flip_byte(path, max(path.read_bytes().find(note[start : start + 32].encode()) for start in (6000, 6100)))
     archive.start().send_request("GET", f"/v1/boards/{source}/item/history?id=task")

@@ -6,7 +6,7 @@ import signal
 
 from support.api import find_board_info, find_items
 from support.case import IS_CONTROL, check_condition
-from support.damage import damage_state_row, flip_byte, get_database_path
+from support.damage import damage_state_row, flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet
 from support.meetings import complete_meeting, sync_through
 from support.operations import build_create, build_random_text
@@ -18,6 +18,7 @@ creator.commit_operations(build_create(board, "photo", {"note": note}))
 complete_meeting(creator, archive)
 archive.kill(signal.SIGTERM)
 if not IS_CONTROL:
+    remove_log_mirror(archive)
     path = get_database_path(archive)
     flip_byte(path, max(path.read_bytes().find(note[start : start + 32].encode()) for start in (6000, 6100)))
 archive.start().send_request("GET", f"/v1/boards/{board}/item/history?id=photo")

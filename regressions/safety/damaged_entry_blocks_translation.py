@@ -5,7 +5,7 @@ Without the fix: it lists nothing as missing, and its boards stay provisional fo
 import signal
 
 from support.case import IS_CONTROL, check_condition
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_random_text, build_set
 from support.provisional import ProvisionalCamp
@@ -20,6 +20,7 @@ author.kill()
 archive.send_request("POST", "/v1/compact")
 archive.kill(signal.SIGTERM)
 if not IS_CONTROL:
+    remove_log_mirror(archive)
     path = get_database_path(archive)
     flip_byte(path, max(path.read_bytes().find(note[start : start + 32].encode()) for start in (6000, 6100)))
 archive.start()

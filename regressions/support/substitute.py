@@ -7,7 +7,7 @@ import signal
 from collections.abc import Callable
 
 from support.case import IS_CONTROL
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet, Node
 from support.meetings import complete_join, complete_meeting
 from support.operations import build_random_text, build_set
@@ -23,6 +23,7 @@ def create_log_gap(fleet: Fleet, archive: Node, board: str, name: str = "note", 
     retired.kill()
     archive.commit_operations(build_set(board, "task", **{name: value}))
     archive.kill(signal.SIGTERM)
+    remove_log_mirror(archive)
     path = get_database_path(archive)
     flip_byte(path, max(path.read_bytes().find(photo[start : start + 32].encode()) for start in (6000, 6100)))
     archive.start().send_request("GET", f"/v1/boards/{board}/item/history?id=task")

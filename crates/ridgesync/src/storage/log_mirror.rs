@@ -2,7 +2,7 @@
 //!
 //! It is a directory of numbered *segments* with [`MirrorRecord::Entry`] records. A full segment is synced and gets a file with
 //! its dots, so only a recovery reads it again. A client's commit first appends and syncs what is missing. Maintenance keeps that
-//! part short, so receiving entries does not wait for the copy.
+//! part short, so receiving entries does not wait for the copy. The database has priority for the disk's space.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,7 +13,10 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef};
 
-use crate::files::{create_private_directory, open_private_file, sync_directory, sync_parent_directory};
+use crate::DiskStore;
+use crate::files::{
+    create_private_directory, measure_file_system, open_private_file, sync_directory, sync_parent_directory,
+};
 use crate::storage::store::{
     MirrorRecord, convert_io_error, decode_mirror, is_space_error, read_checksummed, read_intact_content,
     write_checksummed,
@@ -31,12 +34,23 @@ const BATCH_COUNT: u32 = 2_048;
 /// Maintenance appends the missing entries once they exceed this count.
 const MAX_LAG_COUNT: u64 = 1 << 14;
 
+/// The log mirror leaves this fraction of the disk free, within [`MIN_MARGIN_BYTES`] and [`MAX_MARGIN_BYTES`].
+const MARGIN_DIVISOR: u64 = 20;
+const MIN_MARGIN_BYTES: u64 = 8 << 20;
+const MAX_MARGIN_BYTES: u64 = 128 << 20;
+
 pub(super) struct LogMirror {
     directory: PathBuf,
     /// `None` until the segments have been read, and after a failure.
     content: Option<Content>,
     /// No segment below this number gets an append.
     min_segment_number: u64,
+    /// Whether acknowledged commits can follow entries that have no synced copy.
+    needs_completion: bool,
+    /// Whether the last attempt has lacked space.
+    is_suspended: bool,
+    /// The free bytes that the next attempt needs, after a copy has been removed for lack of space.
+    min_free_bytes: u64,
 }
 
 struct Content {
@@ -49,20 +63,119 @@ struct Content {
 }
 
 impl LogMirror {
-    pub(super) fn new(data_directory: &Path) -> Self {
-        Self { directory: data_directory.join(DIRECTORY_NAME), content: None, min_segment_number: 0 }
+    pub(super) fn new(data_directory: &Path, has_own_entries: bool) -> Self {
+        Self {
+            directory: data_directory.join(DIRECTORY_NAME),
+            content: None,
+            min_segment_number: 0,
+            needs_completion: has_own_entries,
+            is_suspended: false,
+            min_free_bytes: 0,
+        }
     }
 
-    /// Whether so many of `dots` are missing that a commit should not have to append them.
+    /// Makes a copy of each of `dots` durable, unless the disk lacks the space.
+    pub(super) fn sync_if_space(&mut self, dots: &DotSet, store: &DiskStore) -> Result<(), StoreError> {
+        self.write_if_space(dots, store, |mirror| mirror.sync_entries(dots, store))
+    }
+
+    /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain and fit.
+    pub(super) fn extend_if_space(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
+        self.write_if_space(dots, store, |mirror| {
+            let has_more = mirror.append_part(dots, store)?;
+            if !has_more && mirror.needs_completion {
+                mirror.sync_entries(dots, store)?;
+                mirror.needs_completion = false;
+            }
+            Ok(has_more)
+        })
+    }
+
+    /// Removes the segments, unless they can be the only durable copy of `store`'s entries.
+    pub(super) fn release_space(&mut self, store: &DiskStore) {
+        if store.is_in_memory() || store.is_database_removed() || !self.directory.exists() {
+            return;
+        }
+        if let Err(error) = fs::remove_dir_all(&self.directory) {
+            tracing::warn!(%error, "cannot remove the log mirror");
+        }
+        let (free_bytes, margin_bytes) = self.measure_space();
+        (self.content, self.min_free_bytes) = (None, free_bytes.saturating_add(margin_bytes));
+        self.suspend_writes();
+    }
+
+    /// Calls [`LogMirror::release_space`] if less than the margin is free.
+    pub(super) fn enforce_margin(&mut self, store: &DiskStore) {
+        let (free_bytes, margin_bytes) = self.measure_space();
+        if free_bytes < margin_bytes {
+            self.release_space(store);
+        }
+    }
+
+    /// Calls `write` if all missing `dots` are expected to fit. Without the space, the result is the default value.
+    fn write_if_space<T: Default>(
+        &mut self,
+        dots: &DotSet,
+        store: &DiskStore,
+        write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        self.enforce_margin(store);
+        let missing_count = dots.difference(&self.load_content().dots).count_dots();
+        // An entry's record can be longer than its share of the database.
+        let entry_bytes = (store.reader().measure_pages()?.0 / 4 * 5).div_ceil(dots.count_dots().max(1));
+        if missing_count > 0 && (store.is_full() || !self.has_space(missing_count * entry_bytes)) {
+            self.suspend_writes();
+            return Ok(T::default());
+        }
+        match write(self) {
+            Err(StoreError::Full) => {
+                self.release_space(store);
+                self.suspend_writes();
+                Ok(T::default())
+            }
+            result => {
+                if missing_count > 0 && result.is_ok() && std::mem::take(&mut self.is_suspended) {
+                    self.min_free_bytes = 0;
+                    tracing::info!("the disk has space for the log mirror again");
+                }
+                result
+            }
+        }
+    }
+
+    fn suspend_writes(&mut self) {
+        self.needs_completion = true;
+        if !std::mem::replace(&mut self.is_suspended, true) {
+            tracing::warn!(
+                "the disk has no space for the log mirror; the archive continues without a second copy of its log"
+            );
+        }
+    }
+
+    fn has_space(&self, byte_count: u64) -> bool {
+        let (free_bytes, margin_bytes) = self.measure_space();
+        free_bytes >= (byte_count + margin_bytes).max(self.min_free_bytes)
+    }
+
+    /// The free bytes of the disk, and the bytes that must stay free.
+    fn measure_space(&self) -> (u64, u64) {
+        let (free_bytes, total_bytes) =
+            self.directory.parent().and_then(measure_file_system).unwrap_or((u64::MAX, u64::MAX));
+        (free_bytes, (total_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES))
+    }
+
+    /// Whether an earlier commit can follow a missing one of `dots`, or the next commit would have to append too many.
     pub(super) fn is_lagging(&mut self, dots: &DotSet) -> bool {
         // Another program can have removed or truncated a segment.
-        self.content.take_if(|content| content.lengths != list_segments(&self.directory));
-        dots.count_dots() > MAX_LAG_COUNT
-            && dots.difference(&self.load_content().dots).count_dots() > MAX_LAG_COUNT
+        self.needs_completion |=
+            self.content.take_if(|content| content.lengths != list_segments(&self.directory)).is_some();
+        self.needs_completion
+            || (dots.count_dots() > MAX_LAG_COUNT
+                && dots.difference(&self.load_content().dots).count_dots() > MAX_LAG_COUNT)
     }
 
     /// Appends some of the missing `dots` from `store`, without a sync. Returns whether more remain.
-    pub(super) fn append_part(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
+    fn append_part(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
         let missing = dots.difference(&self.load_content().dots);
         if let Some(ranges) = missing.split_ranges(Dot::default(), BATCH_COUNT).next() {
             self.append_entries(&ranges, store)?;
@@ -71,7 +184,7 @@ impl LogMirror {
     }
 
     /// Makes a copy of each of `dots` in `store` durable.
-    pub(super) fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
+    fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
         let mut append_and_sync = || {
             while self.append_part(dots, store)? {}
             self.write_open_segment(|content, path| content.sync_segment(path))
@@ -86,8 +199,13 @@ impl LogMirror {
         let mut append = |records: &mut Vec<u8>, dots: &mut Vec<Dot>| {
             if result.is_ok() && !records.is_empty() {
                 let dots = dots.drain(..).collect();
-                result =
-                    self.write_open_segment(|content, path| content.append_records(path, records, &dots));
+                let (free_bytes, margin_bytes) = self.measure_space();
+                result = match free_bytes >= records.len() as u64 + margin_bytes {
+                    true => {
+                        self.write_open_segment(|content, path| content.append_records(path, records, &dots))
+                    }
+                    false => Err(StoreError::Full),
+                };
             }
             records.clear();
         };
@@ -115,6 +233,7 @@ impl LogMirror {
                 tracing::warn!(%error, path = %path.display(), "cannot write the log mirror");
                 let _ = fs::remove_file(&path);
                 (self.content, self.min_segment_number) = (None, number + 1);
+                self.needs_completion = true;
             }
             convert_io_error(error)
         })
@@ -275,11 +394,11 @@ mod tests {
     #[test]
     fn each_entry_is_appended_once_and_again_after_the_loss_of_any_file() {
         let (directory, (store, dots)) = (tempfile::tempdir().unwrap(), create_store(30_000));
-        let mut mirror = LogMirror::new(directory.path());
+        let mut mirror = LogMirror::new(directory.path(), false);
         assert!(mirror.is_lagging(&dots));
         assert!(mirror.append_part(&dots, &store).unwrap());
-        LogMirror::new(directory.path()).sync_entries(&dots, &store).unwrap();
-        assert!(!mirror.is_lagging(&dots));
+        LogMirror::new(directory.path(), false).sync_entries(&dots, &store).unwrap();
+        assert!(!LogMirror::new(directory.path(), false).is_lagging(&dots));
         assert_eq!(list_mirrored_dots(directory.path()), Vec::from_iter(dots.iter()));
         for name in ["0", "1.dots", "1", "3"] {
             let file = open_private_file(&mirror.directory.join(name)).unwrap();

@@ -22,7 +22,7 @@ use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Notice, Replica, Replic
 pub use self::backup::{BackupReport, create_backup};
 use self::board_mirror::{BoardMirror, read_mirrored_entries};
 use self::failures::Failures;
-use self::log_mirror::LogMirror;
+use self::log_mirror::{LogMirror, scan_mirrored_log};
 use self::loss_marker::LossMarker;
 use self::mirroring::{complete_mirror, confirm_mirror};
 use self::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
@@ -97,7 +97,10 @@ impl Storage {
             board_mirror,
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
-            log_mirror: LogMirror::new(&lock.path),
+            log_mirror: LogMirror::new(
+                &lock.path,
+                !replica.view().whole_dots().select_device(config.device).is_empty(),
+            ),
             loss_marker: LossMarker::open(&replica),
             replica: Some(replica),
             config,
@@ -156,6 +159,11 @@ impl Storage {
             tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
             self.counts.count_damage();
             let (mut entries, now) = (read_mirrored_entries(&self.lock.path), self.clock.now());
+            let intact_dots = self.replica().view().whole_dots().difference(&DotSet::from_iter([range]));
+            scan_mirrored_log(&self.lock.path, &intact_dots, |mirrored| {
+                entries.extend(mirrored);
+                Ok(())
+            })?;
             entries.retain(|entry| (range.first_dot()..=range.last_dot()).contains(&entry.dot));
             self.replica().ingest(delivery, now)?;
             return self.replica().ingest(Delivery::Recovered(entries), now);
@@ -181,7 +189,8 @@ impl Storage {
         self.flush_with(false)
     }
 
-    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow.
+    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow,
+    /// if that fits.
     pub(crate) fn flush_local_writes(&mut self) -> Result<(), StoreError> {
         let (replica, device) =
             (self.replica.as_mut().expect("the writer ends when a rebuild fails"), self.config.device);
@@ -191,7 +200,7 @@ impl Storage {
             if own != flushed.whole_dots().select_device(device) {
                 // The mirror has the unarchived own entries, and a roll-back can still discard the staged ones.
                 let dots = staged.whole_dots().difference(&own.difference(flushed.archived_cut()));
-                self.log_mirror.sync_entries(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
+                self.log_mirror.sync_if_space(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
             }
         }
         self.flush()

@@ -6,6 +6,7 @@ use ridgesync_core::{Delivery, Replica};
 
 use super::Storage;
 use super::board_mirror::BoardMirror;
+use super::log_mirror::LogMirror;
 use super::mirroring::{complete_mirror, trim_mirror};
 use super::unsaved_revocations::read_unsaved_notices;
 use crate::{DiskStore, Result};
@@ -66,6 +67,8 @@ impl Storage {
         self.check_database_file()?;
         self.verify_suspected_store()?;
         self.maintain_board_mirror();
+        let (store, log_mirror) = self.borrow_log_mirror();
+        log_mirror.enforce_margin(store);
         self.trim_mirror();
         self.complete_mirror()?;
         self.save_notices()?;
@@ -88,7 +91,7 @@ impl Storage {
         self.store().merge_recent_entries()
     }
 
-    /// Whether [`Storage::extend_log_mirror`] should shorten an archive's next commit.
+    /// Whether [`Storage::extend_log_mirror`] has work on an archive.
     pub(crate) fn is_log_mirror_lagging(&mut self) -> bool {
         let view = self.replica().view();
         self.config.is_archive && self.log_mirror.is_lagging(view.whole_dots()) && !self.is_full()
@@ -97,7 +100,7 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn extend_log_mirror(&mut self) -> Result<bool, StoreError> {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
-        self.log_mirror.append_part(replica.view().whole_dots(), replica.store())
+        self.log_mirror.extend_if_space(replica.view().whole_dots(), replica.store())
     }
 
     /// The pass for [`Storage::evict_slots`] that follows a maintenance.
@@ -195,6 +198,10 @@ impl Storage {
 
     pub(super) fn borrow_board_mirror(&mut self) -> (&Replica<DiskStore>, &mut BoardMirror) {
         (self.replica.as_ref().expect("the writer ends when a rebuild fails"), &mut self.board_mirror)
+    }
+
+    pub(super) fn borrow_log_mirror(&mut self) -> (&DiskStore, &mut LogMirror) {
+        (self.replica.as_ref().expect("the writer ends when a rebuild fails").store(), &mut self.log_mirror)
     }
 
     pub(super) fn resume_salvage(&mut self) -> Result<(), StoreError> {
