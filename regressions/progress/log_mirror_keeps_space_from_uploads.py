@@ -1,5 +1,5 @@
 """Expected: an archive gives the space of its log mirror to an upload, and writes it again once it fits (P1, P5).
-The mirror kept 30 MB, so an upload of 20 MB never arrived. The control leaves 100 MiB free.
+The mirror has 30 MB, the upload 20 MB, and the disk is full. The control leaves 100 MiB free.
 """
 
 from support.api import find_count
