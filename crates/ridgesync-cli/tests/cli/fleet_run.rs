@@ -166,6 +166,30 @@ fn relayed_ending_settles_every_survivor_of_faults_with_overlapping_sessions() {
 }
 
 #[test]
+fn ending_without_relay_data_settles_every_device() {
+    let directory = create_directory("");
+    let options = "--tablets 8 --hours 24 --items-per-board 8 --archives 2 --gateways --faults-per-day 2 --final-no-relay";
+    let line = format!("fleet generate {options} -o scenario.jsonl");
+    expect_success(&mut parse_command(directory.path(), &line));
+    for command in ["run", "simulate"] {
+        let line = format!("fleet {command} scenario.jsonl --report report.json");
+        expect_success(&mut parse_command(directory.path(), &line));
+        assert!(read_passing_report(directory.path())["bytes_by_link"]["final-wifi"].as_u64().unwrap() > 0);
+    }
+}
+
+#[test]
+fn link_without_relay_data_leaves_a_courier_empty() {
+    let directory =
+        create_directory(&RELAY_SCENARIO.replace(r#""rtt_ms":5}"#, r#""rtt_ms":5,"no_relay":true}"#));
+    for command in ["run", "simulate"] {
+        let line = format!("fleet {command} scenario.jsonl --report report.json --allow-skipped-checks");
+        expect_success(&mut parse_command(directory.path(), &line));
+        assert_eq!(read_passing_report(directory.path())["delay_s"]["count"], 0);
+    }
+}
+
+#[test]
 fn real_time_run_delivers_a_write_over_a_live_session() {
     let declarations = RELAY_SCENARIO.lines().take(9).collect::<Vec<_>>().join("\n").replace(":100}", ":8}");
     let directory = create_directory(&format!(

@@ -464,6 +464,9 @@ impl<'a> AssuredFlood<'a> {
             self.apply_events(device, at);
             if self.is_archive(device) {
                 self.accept_at_archive(device, offer);
+            } else if self.run.scenario.links[contact.link].no_relay {
+                // Only an archive's own answer, below, is assured.
+                self.learn_write_off(at, device, offer);
             } else {
                 self.learn_write_off(at, device, offer);
                 self.accept_answers(device, offer);

@@ -78,22 +78,32 @@ impl Causality {
         frontier: &Frontier,
         written_off: &EntrySet,
     ) -> Frontier {
-        let mut has_grown = true;
-        while std::mem::take(&mut has_grown) {
-            for chain in 0..closed.len() {
-                while closed[chain] < frontier[chain] {
-                    let predecessors = self.get_predecessors(closed[chain]..closed[chain] + 1);
-                    let possible = self.possible_predecessors.get(&closed[chain]).into_iter().flatten();
-                    if predecessors
-                        .iter()
-                        .chain(possible)
-                        .any(|prefix| closed[prefix.chain as usize] < prefix.end)
-                        && !written_off.contains(closed[chain])
-                    {
-                        break;
-                    }
+        // A chain is suspended while it is on the stack, and for good once its next entry cannot be added.
+        let mut is_suspended = vec![false; closed.len()];
+        // Each element is a chain, the end that it must reach, and how many predecessors of its next entry are closed.
+        let mut stack = Vec::new();
+        for root in 0..closed.len() {
+            if !std::mem::replace(&mut is_suspended[root], true) {
+                stack.push((root, frontier[root], 0));
+            }
+            while let Some((chain, end, closed_count)) = stack.pop() {
+                let entry = closed[chain];
+                if entry >= end {
+                    is_suspended[chain] = false;
+                    continue;
+                }
+                let possible = self.possible_predecessors.get(&entry).into_iter().flatten();
+                let predecessors = self.get_predecessors(entry..entry + 1).iter().chain(possible);
+                let awaited = (predecessors.enumerate().skip(closed_count))
+                    .find(|(_, prefix)| closed[prefix.chain as usize] < prefix.end);
+                let Some((index, prefix)) = awaited.filter(|_| !written_off.contains(entry)) else {
                     closed[chain] += 1;
-                    has_grown = true;
+                    stack.push((chain, end, 0));
+                    continue;
+                };
+                let other = prefix.chain as usize;
+                if prefix.end <= frontier[other] && !std::mem::replace(&mut is_suspended[other], true) {
+                    stack.extend([(chain, end, index), (other, prefix.end, 0)]);
                 }
             }
         }
@@ -185,4 +195,40 @@ fn list_predecessors(entries: &Entries, timeline: &Timeline, initial_boards: &[u
         }
     }
     predecessors
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const CHAIN_COUNT: u32 = 4;
+    const CHAIN_LENGTH: u32 = 4;
+
+    proptest! {
+        /// The graphs have cycles too, which possible predecessors can cause.
+        #[test]
+        fn the_closed_frontier_is_the_least_fixed_point(
+            graph in prop::collection::vec(prop::collection::vec(0..CHAIN_COUNT * CHAIN_LENGTH, 0..2), 16),
+            lengths in prop::collection::vec(0..=CHAIN_LENGTH, 4),
+            written_off in prop::collection::vec(0..CHAIN_COUNT * CHAIN_LENGTH, 0..3),
+        ) {
+            let causality = Causality::from_predecessors(graph.iter().map(|entries| Predecessors {
+                certain: entries.iter().map(|entry| Prefix { chain: entry / CHAIN_LENGTH, end: entry + 1 }).collect(),
+                possible: Vec::new(),
+            }));
+            let starts: Frontier = (0..CHAIN_COUNT).map(|chain| chain * CHAIN_LENGTH).collect();
+            let frontier: Frontier = starts.iter().zip(lengths).map(|(start, length)| start + length).collect();
+            let mut expected = starts.clone();
+            while let Some(chain) = (0..expected.len()).find(|&chain| {
+                let (entry, is_closed) = (expected[chain], |other: &u32| *other < expected[(other / CHAIN_LENGTH) as usize]);
+                entry < frontier[chain] && (written_off.contains(&entry) || graph[entry as usize].iter().all(is_closed))
+            }) {
+                expected[chain] += 1;
+            }
+            let written_off = written_off.iter().map(|&entry| entry..entry + 1).collect();
+            prop_assert_eq!(causality.find_closed_frontier(starts, &frontier, &written_off), expected);
+        }
+    }
 }

@@ -18,8 +18,10 @@ impl EntrySet {
 
     /// The largest frontier within the set.
     pub fn to_frontier(&self, entries: &Entries) -> Frontier {
-        let find_end = |chain: &Range<u32>| {
-            let index = self.bounds.partition_point(|&bound| bound <= chain.start);
+        // The chains ascend, so one pass over the bounds serves all.
+        let mut index = 0;
+        let mut find_end = |chain: &Range<u32>| {
+            index += self.bounds[index..].iter().take_while(|&&bound| bound <= chain.start).count();
             if index % 2 == 1 { self.bounds[index].min(chain.end) } else { chain.start }
         };
         entries.chains.iter().map(|chain| find_end(&chain.entries)).collect()

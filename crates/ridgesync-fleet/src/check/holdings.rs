@@ -5,6 +5,7 @@
 //! that it was offered while it had room for them.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 
@@ -45,6 +46,8 @@ pub(super) struct Holdings {
     /// What the device has written off, or an archive had when it met the device or answered its requests.
     pub written_off: EntrySet,
     pub active_boards: FixedBitSet,
+    /// The transactions on `active_boards`, once they have been needed.
+    own_transactions: Option<Arc<FixedBitSet>>,
 }
 
 impl Holdings {
@@ -76,7 +79,10 @@ impl Holdings {
                     self.carried = self.carried.difference(removed);
                     self.written = self.written.difference(removed);
                 }
-                HoldingsEvent::ActiveBoardsChanged(boards) => self.active_boards.clone_from(boards),
+                HoldingsEvent::ActiveBoardsChanged(boards) => {
+                    self.active_boards.clone_from(boards);
+                    self.own_transactions = None;
+                }
                 HoldingsEvent::DiskFailed => self.offered = self.offered.difference(archived),
                 HoldingsEvent::WrittenOff(entries) => {
                     self.add_offered(entries);
@@ -132,12 +138,23 @@ impl Holdings {
     /// or is excused as in [`Holdings::extend_closed_frontier`].
     pub fn accept_own_transactions(&mut self, run: &Run, offer: &EntrySet) {
         let entries = run.entries;
+        let own = self.own_transactions.get_or_insert_with(|| {
+            let mut own = FixedBitSet::with_capacity(entries.all.len());
+            let transactions = self.active_boards.ones().flat_map(|board| &entries.by_board[board]);
+            transactions.for_each(|&entry| own.insert(entry as usize));
+            Arc::new(own)
+        });
+        // The closure below reads the whole offer, so a device that already shows its part skips it.
+        let (own, added) = (own.clone(), self.answered.union(offer).difference(&self.visible));
+        if !added.ranges().any(|range| own.contains_any_in_range(range.start as usize..range.end as usize)) {
+            return;
+        }
         let mut visible = self.visible.to_frontier(entries);
-        let available = self.visible.union(&self.answered).union(offer).to_frontier(entries);
+        let available = self.visible.union(&added).to_frontier(entries);
         let closed = self.extend_closed_frontier(run, visible.clone(), &available);
         let closed = EntrySet::from_frontier(entries, &closed);
         for entry in closed.difference(&self.visible).ranges().flatten() {
-            if entries.get(entry).boards().any(|board| self.active_boards.contains(board)) {
+            if own.contains(entry as usize) {
                 run.causality.extend_closure(entries, &mut visible, entry, |_| {});
             }
         }

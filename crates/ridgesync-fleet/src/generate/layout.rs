@@ -117,7 +117,7 @@ impl<'a> Layout<'a> {
             bytes_per_s: self.options.satellite_bytes_per_s,
             rtt_ms: 700.0,
             shared: true,
-            metered: false,
+            ..Link::default()
         };
         let final_uplink = self.options.final_uplinks.then(|| Link {
             name: "final-uplink".into(),
@@ -125,13 +125,21 @@ impl<'a> Layout<'a> {
             rtt_ms: 700.0,
             ..Link::default()
         });
+        let final_wifi = self.options.final_no_relay.then(|| Link {
+            name: "final-wifi".into(),
+            no_relay: true,
+            ..wifi.clone()
+        });
         let satellite_links = (0..self.incident_count()).map(create_satellite_link);
-        std::iter::once(wifi).chain(satellite_links).chain(final_uplink).collect()
+        std::iter::once(wifi).chain(satellite_links).chain(final_uplink.or(final_wifi)).collect()
     }
 
     /// The link on which `device` meets headquarters in the final phase.
     pub fn get_final_link(&self, device: usize) -> usize {
-        if self.options.final_uplinks && self.tablets().contains(&device) {
+        let is_visitor = !self.headquarters().contains(&device);
+        if (self.options.final_no_relay && is_visitor)
+            || (self.options.final_uplinks && self.tablets().contains(&device))
+        {
             WIFI + 1 + self.incident_count()
         } else {
             WIFI

@@ -19,7 +19,7 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
-/// With --final-relays, all visits of a round overlap, so each device gets what the others upload.
+/// In the final phase of a large fleet, all visits of a round overlap, so each device gets what the others upload.
 const FINAL_VISIT_DURATION_S: f64 = HOUR_S / 2.0;
 /// Up to this many tablets, the second round of the final phase has only short catch-ups.
 const MAX_TWO_ROUND_TABLET_COUNT: usize = 100;
@@ -52,7 +52,7 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
     schedule.add_outages();
     let duration_s = if options.relays_only {
         schedule.add_final_rounds()
-    } else if options.final_relays {
+    } else if options.final_relays || options.final_no_relay {
         schedule.add_relayed_final_phase()
     } else {
         let end_s = schedule.add_final_phase(options.active_duration_s());
@@ -234,6 +234,7 @@ impl Schedule<'_> {
         // Gateways and couriers can have the last copy of a destroyed or wiped tablet's entries.
         let relays = list_survivors(layout.tablets().end..layout.couriers().end);
         let leads = divisions.iter().filter_map(|division| division.first().copied());
+        let leads = leads.filter(|_| self.options.final_relays);
         let visits = relays.into_iter().chain(leads).enumerate().map(visit).collect();
         // The archives meet twice, since each repairs the conflicts that the first meeting brings.
         let hops = [&crews, &divisions, &visits, &archives, &archives, &visits, &divisions, &crews];
@@ -245,13 +246,25 @@ impl Schedule<'_> {
         let mut at = self.options.active_duration_s() + HOUR_S;
         for round in 0..self.options.final_rounds {
             // Later rounds spread only repairs, which each device has given to an archive itself.
-            for groups in if round == 0 { &hops[..] } else { &hops[3..5] } {
-                groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
+            let hop_range = match round {
+                0 if self.options.final_relays => 0..hops.len(),
+                0 => 2..5,
+                _ => 3..5,
+            };
+            for groups in &hops[hop_range] {
+                for group in groups.iter().filter(|group| group.len() >= 2) {
+                    self.add_meeting(at, HOUR_S - 60.0, layout.get_final_link(group[0]), group.clone());
+                }
                 at += HOUR_S;
             }
             for (index, &device) in visitors.iter().enumerate() {
                 let start_s = at + index as f64 * interval_s;
-                self.add_meeting(start_s, FINAL_VISIT_DURATION_S, WIFI, visit((index, device)));
+                self.add_meeting(
+                    start_s,
+                    FINAL_VISIT_DURATION_S,
+                    layout.get_final_link(device),
+                    visit((index, device)),
+                );
             }
             at += HOUR_S;
         }

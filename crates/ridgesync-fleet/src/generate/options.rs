@@ -147,12 +147,18 @@ pub struct GenerateOptions {
     /// an hour or more. See journal/decisions/fleet-runs-0.6.md.
     #[arg(long, conflicts_with_all = ["final_relays", "relays_only"])]
     pub final_uplinks: bool,
+    /// In the final phase, let gateways and couriers visit the archives first, and let no visitor download relay data.
+    ///
+    /// Use it for thousands of tablets, which otherwise each download much of the fleet's history. It is off because
+    /// such an ending tests no relaying. See journal/decisions/whole-fleet-0.7.md.
+    #[arg(long, conflicts_with_all = ["final_relays", "final_uplinks", "relays_only", "idle_days"])]
+    pub final_no_relay: bool,
     /// Let no tablet ever meet headquarters, not even in the final phase. It needs --gateways or --couriers. With both,
     /// every second crew meets only couriers, and they meet only the gateways.
     #[arg(long, conflicts_with = "final_relays")]
     pub relays_only: bool,
     /// With --relays-only: how often the relays travel to headquarters and back in the final phase. With
-    /// --final-relays: how often each device meets an archive.
+    /// --final-relays or --final-no-relay: how often each device meets an archive.
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     pub final_rounds: usize,
     /// Repeat the final phase after this many days without writes or meetings.
@@ -356,6 +362,7 @@ impl GenerateOptions {
     pub(super) fn validate(&self) -> Result<()> {
         check_range("tablets", self.tablets as f64, 2.0, 100_000.0)?;
         ensure!(!self.final_relays || self.archives > 0, "--final-relays needs --archives 1 or 2");
+        ensure!(!self.final_no_relay || self.archives > 0, "--final-no-relay needs --archives 1 or 2");
         ensure!(
             !self.relays_only || self.gateways || self.couriers > 0,
             "--relays-only needs --gateways or --couriers"

@@ -66,6 +66,7 @@ impl Fleet {
         SyncRequest {
             address: proxy.address().to_string(),
             metered: self.scenario.links[contact.link].metered,
+            relay: Some(!self.scenario.links[contact.link].no_relay),
             courier: self.scenario.devices[contact.devices[0]].courier,
             ..SyncRequest::default()
         }

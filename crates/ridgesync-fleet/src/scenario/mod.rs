@@ -52,6 +52,9 @@ pub struct Link {
     /// Whether devices are told that the link is an uplink, whatever its rate.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub metered: bool,
+    /// Whether the dialer downloads only what its own boards need.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_relay: bool,
 }
 
 /// A tablet, gateway, courier or archive.

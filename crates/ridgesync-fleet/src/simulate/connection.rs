@@ -244,6 +244,7 @@ impl Connection {
                 (host.environment, host.environment.is_archive(self.flow.receiver));
             let config = SessionConfig {
                 is_metered: environment.scenario.links[contact.link].metered,
+                relay: !(environment.scenario.links[contact.link].no_relay && is_dialer(self.flow, contact)),
                 is_courier: environment.scenario.devices[host.index].courier,
                 round_trip_ms: 2 * contact.latency / 1000,
                 ..SessionConfig::new(peer, is_peer_archive, is_dialer(self.flow, contact))

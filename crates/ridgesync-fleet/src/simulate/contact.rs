@@ -77,6 +77,7 @@ mod tests {
                 rtt_ms: 700.0,
                 shared: true,
                 metered: false,
+                no_relay: false,
             }],
             events: vec![meet(0.0, 10.0), meet(2.0, 3.0), outage, meet(5.0, 1.0), meet(20.0, 1e9)],
             ..Scenario::default()
