@@ -300,7 +300,7 @@ Each has a file of its own.
 - [A substitute beat the reissued value that it stood for](bugs/0.7/substitute-shows-beside-reissue.md)
 - [An id with a suffix preceded the same id without one](bugs/0.7/suffixed-id-precedes-its-stem.md)
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
-- [Every tablet of a meeting wrote the same repairs](bugs/0.7/tablets-repeat-repairs.md)
+- [Every tablet of a meeting writes the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)

@@ -66,8 +66,8 @@ admitted beyond it.
 one ends at an earlier cut, as steps, and the tablet asks for the rest. A gateway or a tablet with trimmed history ends it at a known cut, which it has
 at least 16 of, so one response can still hold the history between two of those.
 
-**Test:** `progress/stalled_catch_ups_exhaust_memory`, and `a_catch_up_above_the_memory_limit_arrives_in_several_responses`
-with its sibling for trimmed history.
+**Test:** `progress/stalled_catch_ups_exhaust_memory`. Release 0.7.0 [reads such a response in batches](0.7/catch-up-reads-whole-backlog.md) instead,
+and `meetings/catch_up_memory.rs` has replaced the two tests of the shorter responses.
 
 **Cost:** The archive reads the remaining backlog again for each part. Not measured.
 
