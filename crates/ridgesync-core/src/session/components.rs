@@ -319,6 +319,7 @@ impl Components {
 
     /// Completes the deliveries from `first_index` on, which one call of `receive` has made.
     pub fn finish_receiving(&mut self, first_index: usize, inputs: &Inputs<'_>) {
+        self.serve.update_first_rank(inputs);
         let (channel, config) = (&mut self.channel, inputs.config);
         self.fetch.deliver_buffered(first_index, channel);
         self.reassembly.save_part(&mut channel.deliveries);

@@ -69,6 +69,10 @@ impl Link {
         self.sessions[1].get_postponed_work()
     }
 
+    pub fn get_listener_requested_work(&self) -> Option<PendingWork> {
+        self.sessions[1].get_requested_work()
+    }
+
     pub fn get_listener_progress(&self) -> Progress {
         self.sessions[1].progress()
     }

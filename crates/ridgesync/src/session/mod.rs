@@ -44,9 +44,9 @@ const MAX_ARCHIVE_PLANNER_COUNT: usize = 16;
 /// this much for each planner.
 const PLANNED_BYTES_PER_PLANNER: usize = 64 << 20;
 
-/// The writer applies all uploads that it has before it answers any. This many take it under a second, so the planners
-/// work on the first ones while it applies the others.
-const MAX_UPLOAD_COUNT: usize = 96;
+/// The writer applies all uploads that it has before it answers any. With few, the planners start on the first ones at once,
+/// and another archive stores the repairs as fast as they arise (journal/decisions/archive-queue.md).
+const MAX_UPLOAD_COUNT: usize = 4;
 
 /// A session takes each redial at once, and a dialer has one attempt at a time.
 const MAX_QUEUED_REDIAL_COUNT: usize = 4;

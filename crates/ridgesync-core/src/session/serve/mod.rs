@@ -112,7 +112,12 @@ impl Serve {
     /// The first request, unless it is planned.
     pub fn get_requested_work(&self) -> Option<PendingWork> {
         let (_, reply) = self.replies.first_key_value().filter(|(_, reply)| !reply.is_planned())?;
-        Some(PendingWork { work: Work::CatchUp, start_ms: reply.rank.get_start_ms() })
+        Some(PendingWork { work: Work::CatchUp, start_ms: reply.rank.get_upload_start_ms() })
+    }
+
+    /// Keeps [`Self::get_requested_work`] current while the upload waits for the replica, when the session is not polled.
+    pub fn update_first_rank(&mut self, inputs: &Inputs<'_>) {
+        self.replies.values_mut().take(1).for_each(|reply| reply.update_rank(inputs));
     }
 
     pub fn receive_request(

@@ -62,6 +62,11 @@ impl QueueRank {
         self.max_start_ms.map_or(start_ms, |max_ms| max_ms.min(start_ms))
     }
 
+    /// Orders the uploads. Each has the head start, since the other archive can answer only once this one has the upload.
+    pub fn get_upload_start_ms(&self) -> i64 {
+        self.get_start_ms().min(self.since_ms - self.head_start_ms)
+    }
+
     /// Makes [`Self::get_start_ms`] at most `start_ms`.
     pub fn limit_start(&mut self, start_ms: i64) {
         self.max_start_ms = self.max_start_ms.into_iter().chain([start_ms]).min();

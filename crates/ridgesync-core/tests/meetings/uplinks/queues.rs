@@ -70,6 +70,12 @@ fn one_archive_gives_the_head_start_and_the_other_does_once_it_is_alone() {
     };
     let [first, second] = has_head_start(&network);
     assert_ne!(first, second);
+    for link in &network.links[..2] {
+        assert!(
+            link.get_listener_requested_work().unwrap().start_ms < start_ms,
+            "an upload has no head start"
+        );
+    }
     network.links.pop();
     network.run_for(1_000);
     assert_eq!(has_head_start(&network), [true; 2]);
