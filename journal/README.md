@@ -18,6 +18,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [api-connections](decisions/api-connections.md) | Half-closed clients, JSON memory and exact numbers. |
 | [archive-capacity](decisions/archive-capacity.md) | One transfer for a crew, and the order of work, for 2,000 catch-ups at once. |
 | [archive-planning](decisions/archive-planning.md) | Recent history in memory, for 500 catch-ups at once. |
+| [archive-queue](decisions/archive-queue.md) | A waiting tablet asks every archive, one archive gives it a head start by its boards' traffic, and the first header wins. |
 | [archive-writer](decisions/archive-writer.md) | What was taken off the writer thread, what a refill still costs, and why an idle node wakes. |
 | [assignments](decisions/assignments.md) | An assignment is a property of a crew's board, so it needs no new message. A tablet's follower makes its replica set match, and a sync that brings a change runs a second session. |
 | [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
@@ -190,6 +191,7 @@ Each has a file of its own.
 
 - [The interfaces omitted five facts about alerts](bugs/0.7/alert-interfaces-omit-facts.md)
 - [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
+- [An archive dropped a damaged entry that its log mirror had](bugs/0.7/archive-ignores-log-mirror-after-damage.md)
 - [An archive's memory for each session exceeded its limit by chance](bugs/0.7/archive-memory-exceeds-limit-by-chance.md)
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
 - [An archive repaired again after a restart](bugs/0.7/archive-repairs-again-after-restart.md)
@@ -242,6 +244,7 @@ Each has a file of its own.
 - [A reply to another device makes a gateway discard boards](bugs/0.7/foreign-reply-discards-gateway-board.md)
 - [The directories of 0.6.0 were decoded with later types](bugs/0.7/format-6-was-misread.md)
 - [Four fast clocks misordered later edits](bugs/0.7/four-fast-clocks-misorder-edits.md)
+- [An archive's writer got four uploads at a time instead of 96](bugs/0.7/four-uploads-at-a-time.md)
 - [A full disk discarded revocations and other notices](bugs/0.7/full-disk-drops-notices.md)
 - [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
 - [A full dispatcher evicted the alert that it had just sent](bugs/0.7/full-dispatcher-evicts-its-newest-alert.md)
@@ -257,6 +260,7 @@ Each has a file of its own.
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
+- [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
 - [A file that a meeting has overtaken inflates every export](bugs/0.7/late-file-inflates-every-export.md)
@@ -265,6 +269,7 @@ Each has a file of its own.
 - [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
+- [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
@@ -274,6 +279,7 @@ Each has a file of its own.
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
+- [A prepared archive had no log mirror](bugs/0.7/prepared-archive-lacks-log-mirror.md)
 - [A console test edited a row before its last move had arrived](bugs/0.7/query-view-test-edits-stale-row.md)
 - [A rebuilt archive forgot the fleet](bugs/0.7/rebuilt-archive-forgets-fleet.md)
 - [A recovery evicted the alerts of the tablet's own boards](bugs/0.7/recovery-evicts-alert-of-joining-board.md)
@@ -282,6 +288,7 @@ Each has a file of its own.
 - [After a restore or a repaired mirror, one damaged file hid acknowledged commits](bugs/0.7/recovery-hides-own-commits.md)
 - [A relay did not return lost alerts behind a kilobyte of later ones](bugs/0.7/relay-does-not-return-lost-alerts.md)
 - [A removed `store/reserve` kept the disk full until a restart](bugs/0.7/removed-reserve-keeps-disk-full.md)
+- [A rename lists the unused board of a repeated creation again](bugs/0.7/rename-lists-duplicate-board-again.md)
 - [An archive asked for the write-off of repairs that nothing needed](bugs/0.7/repairs-wait-for-lost-share.md)
 - [A reply never confirmed an archive's own transactions](bugs/0.7/reply-confirms-nothing-to-archive.md)
 - [Two requests with one 48-bit hash were taken for one](bugs/0.7/request-hash-collision.md)
@@ -289,6 +296,8 @@ Each has a file of its own.
 - [A retried `assignment set` undoes a later reassignment](bugs/0.7/retried-assignment-undoes-later-one.md)
 - [A retried creation gives a second board](bugs/0.7/retried-board-creation.md)
 - [A repeated draw inside a snapshot counted twice](bugs/0.7/retry-in-snapshot-counts-twice.md)
+- [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
+- [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
@@ -303,11 +312,14 @@ Each has a file of its own.
 - [Every tablet of a meeting writes the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
+- [Two authors of one attachment behind a courier were never confirmed](bugs/0.7/two-authors-reset-attachment-confirmation.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
 - [A move showed a written-off value without its transaction](bugs/0.7/unarchived-move-shows-written-off-value.md)
 - [Tasks that had never moved filled the bounds of a short meeting](bugs/0.7/unmoved-tasks-fill-bounds.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
+- [After an upgrade or a restore, a lost database hid an archive's commits](bugs/0.7/upgraded-archive-hides-commit.md)
+- [An upgraded tablet counts as once restored](bugs/0.7/upgraded-tablet-counts-as-restored.md)
 - [An archive's long entry never got a new holder on an uplink](bugs/0.7/uplink-peer-gets-no-second-copy.md)
 - [`if_match` accepted a stale write on a pending task](bugs/0.7/version-tag-of-pending-task.md)
 - [Each move grew with the void copies of its task](bugs/0.7/void-copies-enlarge-moves.md)

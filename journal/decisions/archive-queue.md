@@ -27,6 +27,20 @@ The second request follows after 4 s, and only once the upload is archived. A lo
 The estimate weighed each board by its slots. Those differ far less than the boards' traffic. It now counts the slices that the shared history has on the boards, as soon as that is loaded.
 The rest of an unfinished first response keeps its position, and so does a crew mate's request once the shared transfer is being encoded.
 
+## The uploads
+
+The writer had [four uploads at a time](../bugs/0.7/four-uploads-at-a-time.md) by mistake. **The wrong guess** was that the intended 96 would be faster. One run each, on the same machines:
+
+| uploads at a time | half, s | 90%, s | p99, s | requests that waited for shares of repairs | bases that the second archive lacked |
+|---|--:|--:|--:|--:|--:|
+| 96 | 156 | 175 | 197 | 1,860 | 1,275 |
+| 4 | 98 | 128 | 156 | 27 | 56 |
+
+With 96, hardly any response started in the first minute. I infer that the repairs arose faster than the other archive stored them, so the tablets had to take them in shares.
+With 4, the planners are busy from the first seconds, and the first responses are shorter, since most uploads follow them.
+
+The uploads still entered in the order of arrival, since a session that waits for the writer is not polled. Its rank now follows each input.
+
 ## What went wrong first
 
 - **Only the first stream lost its turn.** Its cancellation released the turn, so the session's other streams of that class went on. This was also so in 0.6.0.

@@ -57,5 +57,6 @@ pub use status::{
     Totals, TransactionHolders, WaitingCounts,
 };
 pub use storage::{
-    BackupReport, DiskReader, DiskStore, STORE_FORMAT_VERSION, create_backup, open_replica, open_replica_with,
+    BackupReport, DiskReader, DiskStore, STORE_FORMAT_VERSION, create_backup, open_replica,
+    open_replica_with, update_log_mirror,
 };

@@ -133,5 +133,6 @@ pub(super) fn ingest_entries<S: Store>(
 pub(super) fn close_replica(mut replica: Replica<ridgesync::DiskStore>) -> Result<()> {
     replica.save()?;
     replica.flush()?;
+    ridgesync::update_log_mirror(&replica)?;
     Ok(ridgesync::history::update_history_index(&replica)?)
 }

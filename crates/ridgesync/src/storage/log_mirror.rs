@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::varint::Reader;
-use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef};
+use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, Replica};
 
 use crate::DiskStore;
 use crate::files::{
@@ -38,6 +38,15 @@ const MAX_LAG_COUNT: u64 = 1 << 14;
 const MARGIN_DIVISOR: u64 = 20;
 const MIN_MARGIN_BYTES: u64 = 8 << 20;
 const MAX_MARGIN_BYTES: u64 = 128 << 20;
+
+/// Completes the log mirror of a stopped archive, which a running one does in idle time.
+pub fn update_log_mirror(replica: &Replica<DiskStore>) -> crate::Result<()> {
+    let (view, store) = (replica.view(), replica.store());
+    if view.is_archive() {
+        LogMirror::new(&store.directory_lock().path, true).sync_if_space(view.whole_dots(), store)?;
+    }
+    Ok(())
+}
 
 pub(super) struct LogMirror {
     directory: PathBuf,

@@ -22,6 +22,7 @@ use ridgesync_core::{Change, Delivery, DeviceId, DotSet, Notice, Replica, Replic
 pub use self::backup::{BackupReport, create_backup};
 use self::board_mirror::{BoardMirror, read_mirrored_entries};
 use self::failures::Failures;
+pub use self::log_mirror::update_log_mirror;
 use self::log_mirror::{LogMirror, scan_mirrored_log};
 use self::loss_marker::LossMarker;
 use self::mirroring::{complete_mirror, confirm_mirror};
