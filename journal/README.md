@@ -269,7 +269,7 @@ Each has a file of its own.
 - [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
-- [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
+- [The log mirror fills an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)

@@ -14,7 +14,7 @@ One lost file [hid an archive's acknowledged commits](../bugs/0.7/archive-withou
 | Append each entry with the flush that stores it | Rejected on paper. It adds work to a burst of uploads, although only commits need the copy. |
 | Append only before a commit | Rejected on paper. The first commit after a quiet day would copy 300,000 entries. |
 | Append after the commit, before its acknowledgement | Rejected on paper. On a full disk the only true answer would be `outcome_unknown`. |
-| **Append before a commit, and in idle time** | Chosen. At first a commit whose copy did not fit was refused. That [stopped upgraded archives](../bugs/0.7/log-mirror-fills-disk.md), so the copy now gives up its space. |
+| **Append before a commit, and in idle time** | Chosen. A commit that does not fit is refused, and has no effect. |
 
 Each full segment has a file with its dots, so a start reads nothing, and the first commit reads those files and one segment. A segment whose length differs from that list is read instead.
 
@@ -27,4 +27,4 @@ Each full segment has a file with its dots, so a start reads nothing, and the fi
 ## Left
 
 - Damage inside a full segment is found only by a recovery, which then has lost two files.
-- An archive without space for the copy says so only in its log, not in its status.
+- The copy [can fill an upgraded archive's disk](../bugs/0.7/log-mirror-fills-disk.md).

@@ -11,14 +11,15 @@ from support.cli import run_cli
 from support.clocks import DAY_S, set_persistent_clocks
 from support.damage import flip_byte, get_database_path, remove_log_mirror
 from support.fleet import Fleet
-from support.meetings import add_holder, sync_through
+from support.meetings import sync_through
 from support.operations import build_draw, build_random_text, build_set, build_supply
 
 fleet = Fleet()
 archive, second_archive = (fleet.add_node(name, is_archive=True) for name in ("archive", "second"))
-board = archive.create_board()
-archive.commit_operations(build_supply(board))
-tablet = add_holder(fleet, "tablet", archive, board)
+# An archive with own entries would find the damage without a backup, when it completes its log mirror.
+tablet = fleet.add_node("tablet")
+board = tablet.create_board()
+tablet.commit_operations(build_supply(board))
 for index in range(40):
     tablet.commit_operations(build_set(board, "hose", note=f"marker-{index:03}" + build_random_text(9000, index)))
 sync_through(archive, tablet, second_archive)

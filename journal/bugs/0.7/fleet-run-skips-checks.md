@@ -12,6 +12,6 @@ Without an archive, a scenario that did not end quiescent had no check of task p
 **Fix.** An open contact between archives has a session every 300 s, if either has new data. `fleet run`, `fleet simulate` and `fleet check` fail unless task placement was checked and each device that
 the scenario leaves running is settled. That includes a device that has no final read, such as after an interrupt. `--allow-skipped-checks` is for a scenario without final meetings.
 
-**Tests.** `answers/two_archives_never_settle`, `archives_exchange_an_upload_before_their_meeting_ends` and `run_fails_if_a_device_is_not_settled_or_task_placement_is_not_checked`.
+**Tests.** `archives_exchange_an_upload_before_their_meeting_ends` and `run_fails_if_a_device_is_not_settled_or_task_placement_is_not_checked`.
 
 **Cost.** Up to 11 more sessions between the archives in each hour of their meetings. Its time was not measured.

@@ -1,4 +1,4 @@
-# The log mirror filled an upgraded archive's disk
+# The log mirror fills an upgraded archive's disk
 
 **Found by** a tester, on real nodes.
 
@@ -6,8 +6,13 @@
 
 **Cause.** The copy was appended until the disk was full, got the reserve too, and was never removed.
 
-**Fix.** The copy starts only if it is expected to fit with a margin, and each append checks that margin. A full disk removes it, except during a repair, or while the store is in memory or its database is missing. The next attempt needs more free space than the removal left, so a wrong estimate does not repeat. Commits go on without the copy: refusing them would stop an archive to protect it against a fault that has not happened.
+**Open.** In 0f7c7d56 the copy started only if it fitted with a margin, a full disk removed it, and commits went on without it. That was undone, since it lost data in three ways:
 
-**Test.** `progress/log_mirror_fills_archive_disk` and `progress/log_mirror_keeps_space_from_uploads`.
+- After one write that failed for lack of space, a lost database hid an acknowledged commit. `call_faults` found that in CI.
+- After a file size limit was lifted, the copy stayed off until a restart.
+- Low space removed the only intact copy of an entry whose damage had not been read yet.
 
-**Cost.** Without the space, an archive has only one copy of its older entries, as in 0.6.0, and logs a warning. Each commit on an archive also reads the free space and the database's page counts. That time was not measured.
+It also never yielded its space to attachments. The next attempt should remove the copy only if the measured free space is low, and verify the database first.
+The log mirror itself stays, since the bug that it fixes hides acknowledged commits, and this one loses nothing.
+
+**Test.** The expected failures `progress/log_mirror_fills_archive_disk`, `log_mirror_keeps_space_from_uploads` and `log_mirror_keeps_space_from_attachments`.

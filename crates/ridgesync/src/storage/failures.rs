@@ -55,11 +55,6 @@ impl Storage {
             }
             _ => Err(second_error),
         });
-        // The repair of damage reads the log mirror, so only a full disk without damage removes it.
-        if *error == StoreError::Full && matches!(result, Ok(()) | Err(StoreError::Full)) {
-            let (store, log_mirror) = self.borrow_log_mirror();
-            log_mirror.release_space(store);
-        }
         match result {
             Err(StoreError::Damaged(cause)) => {
                 self.counts.count_damage();

@@ -2,7 +2,7 @@
 //!
 //! It is a directory of numbered *segments* with [`MirrorRecord::Entry`] records. A full segment is synced and gets a file with
 //! its dots, so only a recovery reads it again. A client's commit first appends and syncs what is missing. Maintenance keeps that
-//! part short, so receiving entries does not wait for the copy. The database has priority for the disk's space.
+//! part short, so receiving entries does not wait for the copy.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -14,9 +14,7 @@ use ridgesync_core::varint::Reader;
 use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, Replica};
 
 use crate::DiskStore;
-use crate::files::{
-    create_private_directory, measure_file_system, open_private_file, sync_directory, sync_parent_directory,
-};
+use crate::files::{create_private_directory, open_private_file, sync_directory, sync_parent_directory};
 use crate::storage::store::{
     MirrorRecord, convert_io_error, decode_mirror, is_space_error, read_checksummed, read_intact_content,
     write_checksummed,
@@ -34,16 +32,11 @@ const BATCH_COUNT: u32 = 2_048;
 /// Maintenance appends the missing entries once they exceed this count.
 const MAX_LAG_COUNT: u64 = 1 << 14;
 
-/// The log mirror leaves this fraction of the disk free, within [`MIN_MARGIN_BYTES`] and [`MAX_MARGIN_BYTES`].
-const MARGIN_DIVISOR: u64 = 20;
-const MIN_MARGIN_BYTES: u64 = 8 << 20;
-const MAX_MARGIN_BYTES: u64 = 128 << 20;
-
 /// Completes the log mirror of a stopped archive, which a running one does in idle time.
 pub fn update_log_mirror(replica: &Replica<DiskStore>) -> crate::Result<()> {
     let (view, store) = (replica.view(), replica.store());
     if view.is_archive() {
-        LogMirror::new(&store.directory_lock().path, true).sync_if_space(view.whole_dots(), store)?;
+        LogMirror::new(&store.directory_lock().path, true).sync_entries(view.whole_dots(), store)?;
     }
     Ok(())
 }
@@ -56,10 +49,6 @@ pub(super) struct LogMirror {
     min_segment_number: u64,
     /// Whether acknowledged commits can follow entries that have no synced copy.
     needs_completion: bool,
-    /// Whether the last attempt has lacked space.
-    is_suspended: bool,
-    /// The free bytes that the next attempt needs, after a copy has been removed for lack of space.
-    min_free_bytes: u64,
 }
 
 struct Content {
@@ -78,99 +67,17 @@ impl LogMirror {
             content: None,
             min_segment_number: 0,
             needs_completion: has_own_entries,
-            is_suspended: false,
-            min_free_bytes: 0,
         }
     }
 
-    /// Makes a copy of each of `dots` durable, unless the disk lacks the space.
-    pub(super) fn sync_if_space(&mut self, dots: &DotSet, store: &DiskStore) -> Result<(), StoreError> {
-        self.write_if_space(dots, store, |mirror| mirror.sync_entries(dots, store))
-    }
-
-    /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain and fit.
-    pub(super) fn extend_if_space(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
-        self.write_if_space(dots, store, |mirror| {
-            let has_more = mirror.append_part(dots, store)?;
-            if !has_more && mirror.needs_completion {
-                mirror.sync_entries(dots, store)?;
-                mirror.needs_completion = false;
-            }
-            Ok(has_more)
-        })
-    }
-
-    /// Removes the segments, unless they can be the only durable copy of `store`'s entries.
-    pub(super) fn release_space(&mut self, store: &DiskStore) {
-        if store.is_in_memory() || store.is_database_removed() || !self.directory.exists() {
-            return;
+    /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain.
+    pub(super) fn extend_copy(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
+        let has_more = self.append_part(dots, store)?;
+        if !has_more && self.needs_completion {
+            self.sync_entries(dots, store)?;
+            self.needs_completion = false;
         }
-        if let Err(error) = fs::remove_dir_all(&self.directory) {
-            tracing::warn!(%error, "cannot remove the log mirror");
-        }
-        let (free_bytes, margin_bytes) = self.measure_space();
-        (self.content, self.min_free_bytes) = (None, free_bytes.saturating_add(margin_bytes));
-        self.suspend_writes();
-    }
-
-    /// Calls [`LogMirror::release_space`] if less than the margin is free.
-    pub(super) fn enforce_margin(&mut self, store: &DiskStore) {
-        let (free_bytes, margin_bytes) = self.measure_space();
-        if free_bytes < margin_bytes {
-            self.release_space(store);
-        }
-    }
-
-    /// Calls `write` if all missing `dots` are expected to fit. Without the space, the result is the default value.
-    fn write_if_space<T: Default>(
-        &mut self,
-        dots: &DotSet,
-        store: &DiskStore,
-        write: impl FnOnce(&mut Self) -> Result<T, StoreError>,
-    ) -> Result<T, StoreError> {
-        self.enforce_margin(store);
-        let missing_count = dots.difference(&self.load_content().dots).count_dots();
-        // An entry's record can be longer than its share of the database.
-        let entry_bytes = (store.reader().measure_pages()?.0 / 4 * 5).div_ceil(dots.count_dots().max(1));
-        if missing_count > 0 && (store.is_full() || !self.has_space(missing_count * entry_bytes)) {
-            self.suspend_writes();
-            return Ok(T::default());
-        }
-        match write(self) {
-            Err(StoreError::Full) => {
-                self.release_space(store);
-                self.suspend_writes();
-                Ok(T::default())
-            }
-            result => {
-                if missing_count > 0 && result.is_ok() && std::mem::take(&mut self.is_suspended) {
-                    self.min_free_bytes = 0;
-                    tracing::info!("the disk has space for the log mirror again");
-                }
-                result
-            }
-        }
-    }
-
-    fn suspend_writes(&mut self) {
-        self.needs_completion = true;
-        if !std::mem::replace(&mut self.is_suspended, true) {
-            tracing::warn!(
-                "the disk has no space for the log mirror; the archive continues without a second copy of its log"
-            );
-        }
-    }
-
-    fn has_space(&self, byte_count: u64) -> bool {
-        let (free_bytes, margin_bytes) = self.measure_space();
-        free_bytes >= (byte_count + margin_bytes).max(self.min_free_bytes)
-    }
-
-    /// The free bytes of the disk, and the bytes that must stay free.
-    fn measure_space(&self) -> (u64, u64) {
-        let (free_bytes, total_bytes) =
-            self.directory.parent().and_then(measure_file_system).unwrap_or((u64::MAX, u64::MAX));
-        (free_bytes, (total_bytes / MARGIN_DIVISOR).clamp(MIN_MARGIN_BYTES, MAX_MARGIN_BYTES))
+        Ok(has_more)
     }
 
     /// Whether an earlier commit can follow a missing one of `dots`, or the next commit would have to append too many.
@@ -193,7 +100,7 @@ impl LogMirror {
     }
 
     /// Makes a copy of each of `dots` in `store` durable.
-    fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
+    pub(super) fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
         let mut append_and_sync = || {
             while self.append_part(dots, store)? {}
             self.write_open_segment(|content, path| content.sync_segment(path))
@@ -208,13 +115,8 @@ impl LogMirror {
         let mut append = |records: &mut Vec<u8>, dots: &mut Vec<Dot>| {
             if result.is_ok() && !records.is_empty() {
                 let dots = dots.drain(..).collect();
-                let (free_bytes, margin_bytes) = self.measure_space();
-                result = match free_bytes >= records.len() as u64 + margin_bytes {
-                    true => {
-                        self.write_open_segment(|content, path| content.append_records(path, records, &dots))
-                    }
-                    false => Err(StoreError::Full),
-                };
+                result =
+                    self.write_open_segment(|content, path| content.append_records(path, records, &dots));
             }
             records.clear();
         };

@@ -123,7 +123,7 @@ pub(super) fn trim_mirror(
         return Ok(());
     }
     if view.is_archive() {
-        log_mirror.sync_if_space(&view.whole_dots().select_device(store.device), store)?;
+        log_mirror.sync_entries(&view.whole_dots().select_device(store.device), store)?;
     }
     // Decoding skips the partial record at the start.
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));

@@ -190,8 +190,7 @@ impl Storage {
         self.flush_with(false)
     }
 
-    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow,
-    /// if that fits.
+    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow.
     pub(crate) fn flush_local_writes(&mut self) -> Result<(), StoreError> {
         let (replica, device) =
             (self.replica.as_mut().expect("the writer ends when a rebuild fails"), self.config.device);
@@ -201,7 +200,7 @@ impl Storage {
             if own != flushed.whole_dots().select_device(device) {
                 // The mirror has the unarchived own entries, and a roll-back can still discard the staged ones.
                 let dots = staged.whole_dots().difference(&own.difference(flushed.archived_cut()));
-                self.log_mirror.sync_if_space(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
+                self.log_mirror.sync_entries(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
             }
         }
         self.flush()

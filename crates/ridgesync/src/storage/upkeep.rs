@@ -6,7 +6,6 @@ use ridgesync_core::{Delivery, Replica};
 
 use super::Storage;
 use super::board_mirror::BoardMirror;
-use super::log_mirror::LogMirror;
 use super::mirroring::{complete_mirror, trim_mirror};
 use super::unsaved_revocations::read_unsaved_notices;
 use crate::{DiskStore, Result};
@@ -67,8 +66,6 @@ impl Storage {
         self.check_database_file()?;
         self.verify_suspected_store()?;
         self.maintain_board_mirror();
-        let (store, log_mirror) = self.borrow_log_mirror();
-        log_mirror.enforce_margin(store);
         self.trim_mirror();
         self.complete_mirror()?;
         self.save_notices()?;
@@ -100,7 +97,7 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn extend_log_mirror(&mut self) -> Result<bool, StoreError> {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
-        self.log_mirror.extend_if_space(replica.view().whole_dots(), replica.store())
+        self.log_mirror.extend_copy(replica.view().whole_dots(), replica.store())
     }
 
     /// The pass for [`Storage::evict_slots`] that follows a maintenance.
@@ -198,10 +195,6 @@ impl Storage {
 
     pub(super) fn borrow_board_mirror(&mut self) -> (&Replica<DiskStore>, &mut BoardMirror) {
         (self.replica.as_ref().expect("the writer ends when a rebuild fails"), &mut self.board_mirror)
-    }
-
-    pub(super) fn borrow_log_mirror(&mut self) -> (&DiskStore, &mut LogMirror) {
-        (self.replica.as_ref().expect("the writer ends when a rebuild fails").store(), &mut self.log_mirror)
     }
 
     pub(super) fn resume_salvage(&mut self) -> Result<(), StoreError> {
