@@ -86,7 +86,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [log-mirror](decisions/log-mirror.md) | An archive appends its entries to segments outside the database: before a client's commit, or in idle time once 16,384 are missing. |
 | [long-stamps](decisions/long-stamps.md) | A stamp that exceeds its 128 bits keeps its earlier elements in a table of the process, so four wrong clocks no longer misorder edits. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
-| [main-job-full-size](decisions/main-job-full-size.md) | 2,000 of 4,000 `uneven` tablets return at once to two archives: how long it takes, the limit, and where the time goes. |
+| [main-job-full-size](decisions/main-job-full-size.md) | 2,000 of 4,000 `uneven` tablets return at once to two archives. The p99 fell from 252 and 198 s to 156 and 181 s, against a limit of 74 s. The archives' planners are the bottleneck. |
 | [membership-requires-keys](decisions/membership-requires-keys.md) | A device is a member only if its keys lead to the first key and to that of each complete rotation. An incomplete rotation does not count, so a cut meeting takes no board from a member. |
 | [metered-delivery](decisions/metered-delivery.md) | What crosses a metered link. |
 | [mirror](decisions/mirror.md) | A second copy of a device's own entries. |

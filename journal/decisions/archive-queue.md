@@ -39,7 +39,7 @@ The writer had [four uploads at a time](../bugs/0.7/four-uploads-at-a-time.md) b
 With 96, hardly any response started in the first minute. I infer that the repairs arose faster than the other archive stored them, so the tablets had to take them in shares.
 With 4, the planners are busy from the first seconds, and the first responses are shorter, since most uploads follow them.
 
-The uploads still entered in the order of arrival, since a session that waits for the writer is not polled. Its rank now follows each input.
+The uploads still entered in the order of arrival, since a session that waits for the writer is not polled. Its rank now follows each input. In two runs the p99 was then 156 and 181 s, so that gained nothing measurable.
 
 ## What went wrong first
 
