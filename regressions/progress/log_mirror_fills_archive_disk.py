@@ -1,5 +1,5 @@
 """Expected: an archive of 0.6.0 with 100 MB of log and 50 MiB free takes uploads and commits after its upgrade
-(P1, P5). Its log mirror took all free space, never became complete, and was never removed. The control stays on 0.6.0.
+(P1, P5). Its log mirror takes all free space, never becomes complete, and is never removed. The control stays on 0.6.0.
 """
 
 import shutil
@@ -24,9 +24,9 @@ for index in range(2_000):
     author.commit_operations(build_large_task(history_board, f"task-{index}", 50_000))
 complete_meeting(author, archive)
 author.kill()
+volume.fill_space(free_bytes=50 << 20)
 upgrade_nodes(archive, tablet, use_release=use_release_0_6 if IS_CONTROL else use_binary_under_test)
 archive.send_request("POST", "/v1/compact")
-volume.fill_space(free_bytes=50 << 20)
 try:
     outcome = archive.commit_operations(build_create(board, "small")) and "saved"
 except ApiError as error:

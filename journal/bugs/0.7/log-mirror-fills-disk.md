@@ -15,4 +15,4 @@
 It also never yielded its space to attachments. The next attempt should remove the copy only if the measured free space is low, and verify the database first.
 The log mirror itself stays, since the bug that it fixes hides acknowledged commits, and this one loses nothing.
 
-**Test.** The expected failures `progress/log_mirror_fills_archive_disk`, `log_mirror_keeps_space_from_uploads` and `log_mirror_keeps_space_from_attachments`.
+**Test.** The expected failures `progress/log_mirror_fills_archive_disk` and `log_mirror_keeps_space_from_attachments`. The first fills the disk before the upgrade, since the copy now starts right after it.
