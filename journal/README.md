@@ -131,6 +131,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
 | [shared-transfer-groups](decisions/shared-transfer-groups.md) | Crew mates share a transfer although their uploads are long or already archived, and from 64 waiting requests on. |
+| [shift-change-0.7-runs](decisions/shift-change-0.7-runs.md) | d4fa744c against b9ba73a6: with 200 tablets the p99 rose from 78 to 86 s, a killed archive costs less, and four targets are missed. |
 | [shift-change-benchmark](decisions/shift-change-benchmark.md) | Many tablets at once on one machine: live peers, packet links over TUN devices, and what the printed bound means. |
 | [simulator-model](decisions/simulator-model.md) | The simulator's model |
 | [simulator](decisions/simulator.md) | Virtual time, forks and sampling. |
