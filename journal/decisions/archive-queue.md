@@ -50,5 +50,6 @@ The uploads still entered in the order of arrival, since a session that waits fo
 
 ## Left
 
+- **With 200 tablets the p99 rose from 78 to 86 s,** for all of the speed work together ([the runs](shift-change-0.7-runs.md)). It was not traced. Candidates are the request without a head start, and shared transfers from 64 requests on.
 - A tablet that dials only one of two connected archives gets no head start in half of the cases.
 - A tablet that is current early downloads the later uploads in a second transfer.

@@ -3,6 +3,7 @@
 """
 
 import shutil
+import signal
 import time
 
 from support.api import find_count
@@ -24,9 +25,9 @@ for index in range(2_000):
     author.commit_operations(build_large_task(history_board, f"task-{index}", 50_000))
 complete_meeting(author, archive)
 author.kill()
+archive.kill(signal.SIGTERM)
 volume.fill_space(free_bytes=50 << 20)
 upgrade_nodes(archive, tablet, use_release=use_release_0_6 if IS_CONTROL else use_binary_under_test)
-archive.send_request("POST", "/v1/compact")
 try:
     outcome = archive.commit_operations(build_create(board, "small")) and "saved"
 except ApiError as error:
