@@ -76,6 +76,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
+| [landing-0.7-speed](decisions/landing-0.7-speed.md) | The failures of CI and their causes, what the independent tests found, and what was undone. |
 | [landing-0.7](decisions/landing-0.7.md) | Each group of fixes had an independent test on real nodes before it landed. Eleven faults came from the fixes themselves, and two fixes were undone. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [lexicon](decisions/lexicon.md) | An archive counts the fleet's words, and devices keep that lexicon for their text models. It saves 5% of an `uneven` catch-up and 1% on `reference`, and costs up to 446 kB once. |
@@ -157,7 +158,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [version-dots](decisions/version-dots.md) | Each stamp of a task has the dot of its transaction, for 13% of a catch-up's bytes. |
 | [visible-difference](decisions/visible-difference.md) | Not attempted. Half of a `reference` difference and a fifth to two fifths of an `uneven` one is merge metadata. Deferring it is the only known way to 13 s, and each known form has a cost. |
 | [waiting-before-current](decisions/waiting-before-current.md) | What a tablet waits for besides its bytes, which waits of crews were removed, and why the upload and the download do not overlap. |
-| [whole-fleet-0.7](decisions/whole-fleet-0.7.md) | 4,000 real nodes at 300,000 transactions a day, with faults. |
+| [whole-fleet-0.7](decisions/whole-fleet-0.7.md) | 4,032 real nodes finished with faults and no violation, on the `reference` workload. The `uneven` one did not finish. |
 | [write-offs](decisions/write-offs.md) | Declaring a lost transaction empty, and its return. |
 | [writer-table](decisions/writer-table.md) | Cuts whose cost follows the devices, not the restarts. |
 | [writers-and-vectors](decisions/writers-and-vectors.md) | Stamps in seconds, heads of a board, a baseline per peer. Naming a cut **superseded** by set-tables. |
