@@ -32,6 +32,18 @@ No test of the speed work found a fault. These had none: the panics, the suspend
 - `fleet run` declares fast links local, so it no longer tests their measurement. `--final-relays` ends with four rounds of 30 minutes instead of two of 4.
 - The checker excuses too much in a `no_relay` meeting that is not with an archive. No generated scenario has one.
 
+An independent reading of all 48 cases and audit files of 0.6.0 that have changed found these. None is corrected yet.
+
+| file | finding |
+|---|---|
+| `audit/history.py`, `audit/tasks.py` | Weaker. An archive that was once damaged keeps the exemption for pending tasks after its refill, and the exemption no longer requires `has_births`. |
+| `clients_work_with_release_0_4` | Weaker. It no longer requires that writes ignore unknown query keys, which is now a bug. |
+| `joined_board_on_damaged_full_disk` | Weaker. The write that must be refused has 800 kB instead of one draw. |
+| `late_edit_replaces_substitute_of_tablet` | Weaker. Its late edit replaces no substitute. It needs a variant with entries of 0.6.0, or a late edit of `truck`. |
+| `damaged_run_keeps_task_pending`, `write_off_starts_endless_repairs`, `move_revives_substitute_after_reissue` | Doubtful. The original trigger or timing may no longer run. |
+| `substitute_beats_late_edit`, `unarchived_move_shows_written_off_value` | Doubtful. The first's control accepts either board, and the second accepts a pending task. |
+| `audit/cases/durability.py` | Doubtful. It damages both copies of the identity. A Rust test covers one damaged copy. |
+
 ## Left
 
 - `catch_up_reads_whole_backlog` was repeated 14 times, not 20. The new Rust tests ran only in CI, apart from those of the codec and the lineage.

@@ -8,3 +8,5 @@ With 2,000 tablets the two archives flushed 8,477 and 10,769 times, and the last
 **Fix.** That queue has a fixed number of permits. The number stays 4, since [96 proved slower](../../decisions/archive-queue.md#the-uploads) at full size.
 
 **Test.** `a_fixed_count_needs_no_registered_session`.
+
+**Cost.** None, since the number is unchanged.

@@ -8,3 +8,5 @@
 Benchmarks would have paid for it too.
 
 **Fix.** The preparation writes the log mirror, as it writes the history index. The case is unchanged.
+
+**Cost.** The preparation writes each archive's log once more. That time was not measured.
