@@ -67,7 +67,16 @@ pub enum Delivery {
     /// A bundle that this archive has written at this Unix time has arrived.
     ArchiveBundle(DeviceId, u64),
     /// The complete snapshots of a bundle. They replace all active boards at once or none, and complete joins.
-    BundleSnapshots(SnapshotCut, Vec<(BoardId, Piece)>, StagingOptions),
+    BundleSnapshots {
+        /// The cut of all of them.
+        snapshot_cut: SnapshotCut,
+        /// One for each board.
+        pieces: Vec<(BoardId, Piece)>,
+        /// How to stage them.
+        options: StagingOptions,
+        /// Whether the bundle answers one of this device.
+        is_reply: bool,
+    },
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
@@ -79,7 +88,7 @@ pub enum Delivery {
     Withheld(DeviceId, DotSet),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
-    /// The snapshots of these joining boards that follow have all that the archives had at their join.
+    /// The snapshots of these joining boards, whose last pieces follow, have all that the archives had at their join.
     JoinsConfirmed(BoardSet),
     /// By a peer's clock, these boards were joined no later than this Unix time.
     JoinsDated(BoardSet, u64),

@@ -57,13 +57,16 @@ pub struct BundleReport {
     pub reply_boards: Vec<BoardId>,
     /// Opaque ids of the attachments that the writer requests and this device has.
     pub reply_attachments: Vec<String>,
+    /// An opaque value that names the writer, and the transactions that only a reply returns to it.
+    pub reply_to: String,
 }
 
 #[uniffi::export]
 impl Node {
     /// Writes a signed file with the unarchived transactions and attachments, the alerts, and the state of `boards` or of all boards. It replaces
     /// only another bundle.
-    #[uniffi::method(default(boards = [], all_boards = false, passphrase = None, attachments = [], skip_attachments = false))]
+    #[uniffi::method(default(boards = [], all_boards = false, passphrase = None, attachments = [], skip_attachments = false, reply_to = None))]
+    #[expect(clippy::too_many_arguments, reason = "they are optional keyword arguments in each binding")]
     pub fn export_bundle(
         &self,
         path: &str,
@@ -72,11 +75,13 @@ impl Node {
         passphrase: Option<String>,
         attachments: Vec<String>,
         skip_attachments: bool,
+        reply_to: Option<String>,
     ) -> Result<BundleSummary, RidgesyncError> {
         let file = self.runtime.block_on(self.node.export_bundle(BundleOptions {
             boards,
             all_boards,
             attachments,
+            reply_to,
             skip_attachments,
             passphrase,
         }))?;

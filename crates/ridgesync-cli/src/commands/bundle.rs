@@ -63,7 +63,13 @@ pub fn run_bundle_command(arguments: BundleArguments, client: &Client, output: O
             };
             let boards = boards.iter().map(|board| directory.resolve_board(board)).collect::<Result<_>>()?;
             let summary = client.export_bundle(
-                &BundleOptions { boards, all_boards, skip_attachments, passphrase, attachments: Vec::new() },
+                &BundleOptions {
+                    boards,
+                    all_boards,
+                    skip_attachments,
+                    passphrase,
+                    ..BundleOptions::default()
+                },
                 &path,
             )?;
             output.print(&summary, || format_export(&path, summary))
@@ -77,6 +83,7 @@ pub fn run_bundle_command(arguments: BundleArguments, client: &Client, output: O
                 let options = BundleOptions {
                     boards: report.reply_boards.clone(),
                     attachments: report.reply_attachments.clone(),
+                    reply_to: Some(report.reply_to.clone()),
                     passphrase,
                     ..BundleOptions::default()
                 };

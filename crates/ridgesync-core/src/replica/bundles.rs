@@ -27,11 +27,12 @@ pub fn apply_bundle_snapshots(
     snapshot_cut: SnapshotCut,
     pieces: Vec<(BoardId, Piece)>,
     options: StagingOptions,
+    is_reply: bool,
 ) -> Result<(), StoreError> {
     let snapshots = Snapshots { snapshot_cut, pieces, options };
     // An upgrade writes to the store, which no undo point covers.
     staging.record_upgrade()?;
-    rebase_active_boards(staging, &snapshots)?;
+    rebase_active_boards(staging, &snapshots, is_reply)?;
     stage_joining_boards(staging, &snapshots)?;
     let state = &staging.state;
     let carried = state
@@ -62,7 +63,11 @@ pub fn record_archive_bundle(
 }
 
 /// Takes all active boards to the union of the visible cut and that of `snapshots`, if they and the log allow it.
-fn rebase_active_boards(staging: &mut Staging<impl Store>, snapshots: &Snapshots) -> Result<(), StoreError> {
+fn rebase_active_boards(
+    staging: &mut Staging<impl Store>,
+    snapshots: &Snapshots,
+    is_reply: bool,
+) -> Result<(), StoreError> {
     let (state, active) = (&staging.state, staging.state.active().clone());
     let archived = snapshots.snapshot_cut.cut.meet(state.archived());
     // A walk reaches the unarchived entries, which the bundle has whole.
@@ -79,7 +84,7 @@ fn rebase_active_boards(staging: &mut Staging<impl Store>, snapshots: &Snapshots
     // Visitors add boards to a gateway while its file travels. As at a meeting with an archive, it joins those again on their own.
     let needs = staging.state.snapshot_needs();
     let blocking = needs.find_boards_to_replace(&needs.find_rebase_cut()).intersection(&absent);
-    if !blocking.is_empty() && !snapshots.options.is_from_holder {
+    if is_reply && !blocking.is_empty() && !snapshots.options.is_from_holder {
         leave_gateway_boards(staging, blocking)?;
     }
     if plan_rebase(&staging.state).is_none() {

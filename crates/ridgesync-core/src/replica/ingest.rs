@@ -117,8 +117,8 @@ fn ingest_delivery(
         Delivery::ArchiveBundle(archive, time_s) => {
             record_archive_bundle(staging, archive, time_s.min(wall_s))
         }
-        Delivery::BundleSnapshots(origin, pieces, options) => {
-            apply_bundle_snapshots(staging, origin, pieces, options)
+        Delivery::BundleSnapshots { snapshot_cut, pieces, options, is_reply } => {
+            apply_bundle_snapshots(staging, snapshot_cut, pieces, options, is_reply)
         }
         Delivery::Stale(cut) if cut.is_subset(&state.replacements().get_min_cut().union(state.visible())) => {
             Ok(())

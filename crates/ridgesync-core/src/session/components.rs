@@ -359,6 +359,7 @@ impl Components {
         if self.channel.lifecycle.is_serving_only() && self.has_unrecorded_gap(inputs) {
             return Err(StoreError::Full.into());
         }
+        self.poll_offered_copies(inputs);
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         channel.share_table(peer, inputs.state);
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
@@ -418,7 +419,18 @@ impl Components {
             is_relay_delegated: self.crew.is_relay_delegated(inputs, &channel.link),
         };
         attachments.poll_attachments(allowance, inputs, &self.peer, channel);
-        attachments.is_settled()
+        let is_settled = attachments.is_settled();
+        self.poll_offered_copies(inputs);
+        is_settled
+    }
+
+    /// The peer sends attachments only while no stream is open, so offered copies wait for those that users have requested.
+    fn poll_offered_copies(&mut self, inputs: &Inputs<'_>) {
+        let is_postponed = !self.peer.offered_copies.is_empty()
+            && self.attachments.as_ref().is_some_and(AttachmentExchange::awaits_own_requests);
+        if self.fetch.postpone_offered_copies(is_postponed) {
+            self.channel.wake_ms = inputs.now.monotonic_ms;
+        }
     }
 
     /// Whether this is an archive that would date its boards as current, although the peer reports archived entries beyond them.

@@ -43,7 +43,9 @@ use self::attachments::AttachmentExchange;
 pub use self::attachments::{
     Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
 };
-pub use self::bundle::{BundleContents, BundleError, BundleImport, BundleOutcome, MAX_BUNDLE_LENGTH};
+pub use self::bundle::{
+    BundleContents, BundleError, BundleImport, BundleOutcome, MAX_BUNDLE_LENGTH, ReplyTarget,
+};
 use self::channel::{Channel, Inputs};
 use self::chunks::Reassembly;
 pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};

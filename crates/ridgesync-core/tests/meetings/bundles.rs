@@ -1,7 +1,9 @@
 //! What a bundle achieves without any meeting. The model test checks that none does harm.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{BoardSet, BundleError, BundleImport, BundleOutcome, MemoryStore, TransactionState};
+use ridgesync_core::{
+    BoardSet, BundleError, BundleImport, BundleOutcome, MemoryStore, ReplyTarget, TransactionState,
+};
 
 use crate::fleet::Fleet;
 
@@ -11,9 +13,17 @@ impl Fleet {
     }
 
     fn export_bundle(&mut self, device: usize, boards: &str) -> Vec<u8> {
+        self.export_reply(device, boards, None)
+    }
+
+    fn export_reply(&mut self, device: usize, boards: &str, target: Option<&ReplyTarget>) -> Vec<u8> {
         let (boards, replica) = (self.select_boards(boards), &mut self.replicas[device]);
         apply_deliveries(replica, replica.view().prepare_bundle(), self.now).unwrap();
-        replica.view().export_bundle(replica.store(), &boards, &Default::default(), self.now).unwrap().0
+        replica
+            .view()
+            .export_bundle(replica.store(), &boards, target, &Default::default(), self.now)
+            .unwrap()
+            .0
     }
 
     fn import_bundle(&mut self, device: usize, bundle: &[u8]) -> BundleOutcome {
@@ -28,11 +38,19 @@ impl Fleet {
         self.import_bundle(receiver, &bundle)
     }
 
+    /// Carries a bundle of `device` to the archive 0, and returns the reply with `boards`.
+    fn request_reply(&mut self, device: usize, boards: &str) -> Vec<u8> {
+        let request = self.export_bundle(device, "");
+        let target = BundleImport::decode(&request, &self.replicas[0].view(), self.now).unwrap().reply_target;
+        self.import_bundle(0, &request);
+        self.export_reply(0, boards, Some(&ReplyTarget::decode(&target.encode()).unwrap()))
+    }
+
     fn count_exported_entries(&self, device: usize) -> u64 {
         let replica = &self.replicas[device];
         replica
             .view()
-            .export_bundle(replica.store(), &BoardSet::default(), &Default::default(), self.now)
+            .export_bundle(replica.store(), &BoardSet::default(), None, &Default::default(), self.now)
             .unwrap()
             .1
             .transaction_count
@@ -183,6 +201,7 @@ fn only_active_boards_are_exported() {
         replica.view().export_bundle(
             replica.store(),
             &fleet.select_boards(name),
+            None,
             &Default::default(),
             fleet.now,
         )
@@ -254,9 +273,9 @@ fn the_first_reply_returns_the_archived_entries_of_a_restored_tablet() {
     fleet.add_archived(1, "a");
     fleet.replicas[1] = fleet.open_replica(1, false, backup);
     for expected_count in [1, 0] {
-        fleet.carry_bundle(1, "", 0);
-        assert_eq!(fleet.count_exported_entries(0), expected_count);
-        assert_eq!(fleet.carry_bundle(0, "a", 1).stored_count, expected_count);
+        let reply = fleet.request_reply(1, "a");
+        assert_eq!(fleet.count_exported_entries(0), 0, "only the reply has the entry");
+        assert_eq!(fleet.import_bundle(1, &reply).stored_count, expected_count);
     }
 }
 
@@ -321,9 +340,12 @@ fn bundles_confirm_the_second_copy_of_an_archives_entry_and_renew_it_after_a_res
     fleet.replicas[1] = fleet.open_replica(1, false, backup);
     fleet.set_relay_budget(1, 0);
     fleet.pass_day();
-    fleet.carry_bundle(1, "", 0);
-    assert_eq!(fleet.carry_bundle(0, "a", 1).refused_count, 0);
-    fleet.carry_bundle(1, "", 0);
+    for expected_count in [1, 0] {
+        let reply = fleet.request_reply(1, "a");
+        let import = BundleImport::decode(&reply, &fleet.replicas[1].view(), fleet.now).unwrap();
+        assert_eq!(import.contents.transaction_count, expected_count);
+        assert_eq!(fleet.import_bundle(1, &reply).refused_count, 0);
+    }
     assert_eq!(fleet.count_exported_entries(0), 0);
 }
 

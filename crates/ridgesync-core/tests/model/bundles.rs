@@ -50,7 +50,7 @@ impl Network {
         self.ingest_and_advance(device, self.devices[device].replica.view().prepare_bundle());
         let (replica, now) = (&self.devices[device].replica, self.get_time(device));
         let boards = boards.intersection(&replica.view().list_exportable_boards());
-        replica.view().export_bundle(replica.store(), &boards, &Default::default(), now).unwrap().0
+        replica.view().export_bundle(replica.store(), &boards, None, &Default::default(), now).unwrap().0
     }
 
     pub fn import_bundle(&mut self, device: usize, bundle: &[u8]) -> BundleOutcome {

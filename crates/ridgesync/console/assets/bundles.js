@@ -22,6 +22,7 @@ import { showNotice } from "./notices.js";
  * @property {string[]} unapplied_boards
  * @property {string[]} missing_boards
  * @property {string[]} reply_boards
+ * @property {string} reply_to
  */
 
 const MAX_NAMED_BOARD_COUNT = 5;
@@ -79,7 +80,7 @@ async function showReport(report, passphrase) {
   const writeReply = () =>
     new Form("Write a reply", [createParagraph("The reply has the boards of the other device.")], "Write", () =>
       exportBundle(
-        { boards: report.reply_boards, attachments: report.reply_attachments },
+        { boards: report.reply_boards, attachments: report.reply_attachments, reply_to: report.reply_to },
         passphrase,
         `-to-${report.device_name}`,
       ),

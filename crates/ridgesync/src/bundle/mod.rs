@@ -24,6 +24,8 @@ pub struct BundleOptions {
     pub all_boards: bool,
     /// Archived attachments to add: the `reply_attachments` of an import.
     pub attachments: Vec<String>,
+    /// Makes the file a reply: the `reply_to` of an import.
+    pub reply_to: Option<String>,
     /// Leaves out the attachments that no archive is known to have.
     pub skip_attachments: bool,
     /// Encrypts the file.
@@ -81,6 +83,8 @@ pub struct BundleReport {
     pub reply_boards: Vec<BoardId>,
     /// Opaque ids of the attachments that the writer requests and this device has.
     pub reply_attachments: Vec<String>,
+    /// An opaque value that names the writer, and the transactions that only a reply returns to it.
+    pub reply_to: String,
 }
 
 /// Why a file is refused. Nothing of it is stored.

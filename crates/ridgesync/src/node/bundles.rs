@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardSet, BundleContents, BundleError, BundleImport, Delivery};
+use ridgesync_core::{BoardSet, BundleContents, BundleError, BundleImport, Delivery, ReplyTarget};
 
 use super::Node;
 use crate::bundle::{
@@ -15,7 +15,9 @@ use crate::{DeviceInfo, Error, Result};
 impl Node {
     /// Takes a bundle with the unarchived transactions and attachments, the alerts, the boards' names, and the state of the selected boards.
     pub async fn export_bundle(&self, options: BundleOptions) -> Result<BundleFile> {
-        let BundleOptions { boards, all_boards, attachments, skip_attachments, passphrase } = options;
+        let BundleOptions { boards, all_boards, attachments, reply_to, skip_attachments, passphrase } =
+            options;
+        let reply_target = reply_to.as_deref().map(parse_reply_target).transpose()?;
         if passphrase.as_deref() == Some("") {
             return Err(Error::InvalidArgument("passphrase is empty: expected text, or none".into()));
         }
@@ -35,7 +37,7 @@ impl Node {
             let view = &published.view;
             let boards =
                 if all_boards { boards.union(&view.list_exportable_boards()) } else { boards.clone() };
-            match view.export_bundle(&published.reader, &boards, &hub, now) {
+            match view.export_bundle(&published.reader, &boards, reply_target.as_ref(), &hub, now) {
                 Err(BundleError::Store(error)) => Err(error),
                 result => Ok(result),
             }
@@ -82,6 +84,7 @@ impl Node {
                 new_attachment_count,
                 refused_attachment_count,
                 reply_attachments,
+                reply_to: hex::encode(import.reply_target.encode()),
                 is_redundant: outcome.is_redundant && new_attachment_count + refused_attachment_count == 0,
                 new_transaction_count: outcome.stored_count,
                 refused_transaction_count: outcome.refused_count,
@@ -153,6 +156,12 @@ impl Node {
             .await
             .map_err(|_| Error::Panicked)?
     }
+}
+
+fn parse_reply_target(text: &str) -> Result<ReplyTarget> {
+    hex::decode(text).ok().and_then(|bytes| ReplyTarget::decode(&bytes).ok()).ok_or_else(|| {
+        Error::InvalidArgument(format!("reply_to is {text:?}: expected the reply_to of an import"))
+    })
 }
 
 fn summarize_bundle(contents: BundleContents, manifest: &Manifest) -> BundleSummary {

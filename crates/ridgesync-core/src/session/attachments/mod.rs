@@ -135,6 +135,12 @@ impl AttachmentExchange {
         self.sender.is_settled() && self.receiver.has_settled(self.awaited_count)
     }
 
+    /// Whether the peer may still send an attachment that this device's users have requested.
+    pub fn awaits_own_requests(&self) -> bool {
+        !(self.sender.has_stated_all() && self.is_settled())
+            && self.store.list_requests().iter().any(|request| request.hop_count == 0)
+    }
+
     /// Whether bytes are due in either direction.
     pub fn is_busy(&self) -> bool {
         self.sender.has_uploads() || self.receiver.has_downloads()

@@ -119,6 +119,10 @@ impl Sender {
         !self.has_new_requests
     }
 
+    pub fn has_stated_all(&self) -> bool {
+        self.has_stated_all
+    }
+
     pub fn is_settled(&self) -> bool {
         !self.is_statement_due && self.has_answered() && self.settled_count >= self.required_count
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::custody::CustodyHeader;
+use super::custody::{CustodyHeader, ReplyTarget};
 use super::format::{Header, MAX_BUNDLE_LENGTH, Record, SnapshotHeader, encode_set};
 use crate::alerts::BatchBuilder;
 use crate::codec::{PieceSplitter, SlotPosition, encode_bulk, encode_bulk_piece};
@@ -89,6 +89,7 @@ impl View {
         &self,
         store: &dyn StoreReader,
         boards: &BoardSet,
+        reply_target: Option<&ReplyTarget>,
         hub: &Hub,
         now: Time,
     ) -> Result<(Vec<u8>, BundleContents), BundleError> {
@@ -106,6 +107,7 @@ impl View {
         let mut header = create_header(state, store, boards, now)?;
         let since_s = hub.find_archive_disconnection_s(self, now);
         header.archive_time = header.archive_time.map(|time| time.with_disconnection(since_s));
+        header.reply_target = reply_target.map(ReplyTarget::encode);
         writer.write_record(Record::Header(Box::new(header)));
         let alert_count = writer.write_alerts(state);
         let named = state.directory().boards().difference(state.directory().private_boards());
@@ -118,7 +120,8 @@ impl View {
         let mut transaction_count = writer.write_entries(store, &unarchived, MAX_BUNDLE_LENGTH)?;
         writer.write_slots(state, boards);
         // A refill takes half of the remaining room, so that it never makes an export fail. The next request names the rest.
-        let requested = state.relay().neighborhood().collect_refill_dots(state.device());
+        let mut requested = state.relay().neighborhood().collect_refill_dots(state.device());
+        reply_target.into_iter().for_each(|target| _ = requested.insert_all(&target.dots));
         let refill = requested.intersection(state.whole()).difference(&unarchived);
         if writer.get_length() + 2 * MAX_ENTRY_LENGTH < MAX_BUNDLE_LENGTH {
             let max_length = writer.get_length().midpoint(MAX_BUNDLE_LENGTH - 2 * MAX_ENTRY_LENGTH);
@@ -259,6 +262,7 @@ fn create_header(
         bounds: (StampBounds::default().compute_change(&bounds), encode_set(&bounded, &archived)),
         needed_boards: encode_set(&collect_needed_boards(state), &BoardSet::default()),
         custody: CustodyHeader::new(state),
+        reply_target: None,
         snapshots: (!boards.is_empty()).then(describe_snapshots),
     })
 }

@@ -46,6 +46,8 @@ pub(super) struct Header {
     /// The boards whose snapshots the source takes.
     pub needed_boards: Vec<u8>,
     pub custody: CustodyHeader,
+    /// See [`super::ReplyTarget::encode`].
+    pub reply_target: Option<Vec<u8>>,
     pub snapshots: Option<SnapshotHeader>,
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
-use super::custody::CustodyImport;
+use super::custody::{CustodyImport, ReplyTarget};
 use super::export::{BundleContents, collect_needed_boards};
 use super::format::{Header, MAX_BUNDLE_LENGTH, Record, SnapshotHeader, decode_set};
 use crate::alerts::{AlertBatch, AlertDelivery, RecordKey};
@@ -29,6 +29,8 @@ pub struct BundleImport {
     pub exported_at_s: u64,
     /// The source's active and joining boards, and those whose snapshots it carries for other devices.
     pub needed_boards: BoardSet,
+    /// Makes an export a reply to this bundle.
+    pub reply_target: ReplyTarget,
     /// All that it has.
     pub contents: BundleContents,
     /// What the replica must ingest, in order. The host must drop the notices whose signature is invalid.
@@ -76,11 +78,16 @@ impl BundleImport {
         let mut snapshots =
             header.snapshots.as_ref().map(|header| Snapshots::new(header, &archived, state)).transpose()?;
         let is_unknown = |signed: &crate::SignedNotice| !state.notices().all().contains_key(&signed.notice);
+        let target = header.reply_target.as_deref().map(ReplyTarget::decode).transpose()?;
+        let answered = target.filter(|target| target.device == state.device());
+        let CustodyImport { deliveries, requested_dots, reply_target } =
+            CustodyImport::decode(&header, answered.as_ref(), state)?;
         let mut import = Self {
             source: header.source,
             is_archive: header.is_archive,
             exported_at_s: header.time_s,
             needed_boards: decode_set(&header.needed_boards, &BoardSet::default())?,
+            reply_target,
             contents: BundleContents::default(),
             deliveries: vec![Delivery::Notices(header.notices.clone())],
             view: view.clone(),
@@ -120,11 +127,10 @@ impl BundleImport {
             DecodeError::check_limit("the decoded length of a bundle", plain_length, MAX_BUNDLE_LENGTH)?;
         }
         import.add_archived_cut(&header, archived, now)?;
-        let CustodyImport { deliveries, requested_dots } = CustodyImport::decode(&header, state)?;
         import.deliveries.extend(deliveries);
         let used = snapshots.as_ref().filter(|snapshots| !snapshots.pieces.is_empty());
         import.add_entries(entries, &requested_dots, used.map(|snapshots| &snapshots.snapshot_cut.cut));
-        snapshots.into_iter().for_each(|snapshots| import.add_snapshots(snapshots));
+        snapshots.into_iter().for_each(|snapshots| import.add_snapshots(snapshots, answered.is_some()));
         Ok(import)
     }
 
@@ -209,7 +215,7 @@ impl BundleImport {
         self.deliveries.extend([Delivery::NeededEntries(needed), Delivery::Entries(relayed)]);
     }
 
-    fn add_snapshots(&mut self, snapshots: Snapshots) {
+    fn add_snapshots(&mut self, snapshots: Snapshots, is_reply: bool) {
         let Snapshots { snapshot_cut, boards, pieces, options, foreign_writes } = snapshots;
         (self.contents.board_count, self.boards) = (boards.len() as u64, boards);
         self.snapshot_cut = snapshot_cut.cut.clone();
@@ -218,11 +224,12 @@ impl BundleImport {
         self.heads = own.map(|(board, piece)| (*board, piece.heads.clone())).collect();
         if !pieces.is_empty() {
             self.deliveries.push(Delivery::ForeignWrites(foreign_writes));
-            self.deliveries.push(Delivery::BundleSnapshots(
+            self.deliveries.push(Delivery::BundleSnapshots {
                 snapshot_cut,
-                pieces.into_iter().collect(),
+                pieces: pieces.into_iter().collect(),
                 options,
-            ));
+                is_reply,
+            });
         }
     }
 }

@@ -8,6 +8,7 @@ mod export;
 mod format;
 mod import;
 
+pub use self::custody::ReplyTarget;
 pub use self::export::{BundleContents, BundleError};
 pub use self::format::MAX_BUNDLE_LENGTH;
 pub use self::import::{BundleImport, BundleOutcome};

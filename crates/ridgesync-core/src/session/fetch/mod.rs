@@ -85,6 +85,8 @@ pub(super) struct Fetch {
     refresh_ms: (u64, u64),
     /// When a live session may repeat its requests for history, and the peer's count of news at the last one.
     history_retry: Option<(u64, u64)>,
+    /// Whether the request for offered copies waits for an attachment.
+    postpones_offered_copies: bool,
 }
 
 impl Fetch {
@@ -115,6 +117,16 @@ impl Fetch {
             round.asked.remove(&OFFERED_COPIES);
             round.is_listed = false;
         }
+    }
+
+    /// Sets whether the request for offered copies waits. Returns whether that ends its wait.
+    pub fn postpone_offered_copies(&mut self, is_postponed: bool) -> bool {
+        let is_released =
+            std::mem::replace(&mut self.postpones_offered_copies, is_postponed) && !is_postponed;
+        if is_released {
+            self.renew_offered_copies();
+        }
+        is_released
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -456,11 +468,12 @@ impl Fetch {
         let takes_names =
             inputs.config.names || !inputs.state.active().is_subset(inputs.state.directory().boards());
         let takes_renames = inputs.config.names && !self.has_finished[RELAY];
+        let takes_copies = has_named_boards && inputs.is_relaying() && !self.postpones_offered_copies;
         let is_allowed = |stream| match stream {
             RENAMES => takes_renames,
             UNCONFIRMED_NAMES => has_named_boards,
             // The offer is to this device, so its crew's leader does not download it.
-            OFFERED_COPIES => has_named_boards && inputs.is_relaying(),
+            OFFERED_COPIES => takes_copies,
             _ => index != RELAY || takes_relay_data || (stream == NAMES && takes_names),
         };
         // The meeting does not wait for later urgent rounds, so their streams must not postpone the requests that it does wait for.

@@ -180,7 +180,8 @@ impl OpenStream {
                     (EntryReader::new(references), Receiver::Transfer(Box::new(started)));
             }
             (Response::Snapshots(run), Request::Snapshots(request), receiver) => {
-                date_joins(run.boards.intersection(state.joining()), inputs, peer, channel);
+                let current_boards =
+                    date_joins(run.boards.intersection(state.joining()), inputs, peer, channel);
                 let is_from_holder =
                     !(inputs.config.is_peer_archive || peer.is_gateway) && run.boards.is_subset(&peer.active);
                 let options = StagingOptions {
@@ -198,7 +199,7 @@ impl OpenStream {
                     }
                     _ => DeferredPieces::new(BoardSet::default()),
                 };
-                let next = SnapshotReceiver::new(run, options, &mut channel.deliveries)?;
+                let next = SnapshotReceiver::new(run, options, current_boards, &mut channel.deliveries)?;
                 *receiver = Receiver::Snapshots(Box::new(next), deferred);
             }
             (Response::Slices(run), Request::Slices(request), receiver) => {
@@ -253,22 +254,25 @@ impl OpenStream {
 }
 
 /// Tells the replica what the snapshots of the joining `boards`, which follow, prove about the time of their join.
-fn date_joins(boards: BoardSet, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+/// Returns the boards whose snapshot, if all of it arrives, has what the archives had at the join.
+fn date_joins(boards: BoardSet, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) -> BoardSet {
     if boards.is_empty() {
-        return;
+        return boards;
     }
     let archive_time = peer.inventory.as_ref().and_then(|inventory| inventory.archive_time);
-    let is_current = inputs.config.is_peer_archive
-        && archive_time.is_some_and(|time| time.disconnected_s == 0)
-        && boards.intersection(inputs.state.snapshots().get_staged_boards()).is_empty();
+    let current_boards =
+        match inputs.config.is_peer_archive && archive_time.is_some_and(|time| time.disconnected_s == 0) {
+            true => boards.difference(inputs.state.snapshots().get_staged_boards()),
+            false => BoardSet::default(),
+        };
     let peer_s = channel.clocks.estimate_peer_s(inputs.now);
-    channel.deliveries.push(match (is_current, inputs.config.is_peer_archive || peer.is_gateway) {
-        (true, _) => Delivery::JoinsConfirmed(boards),
+    channel.deliveries.push(match inputs.config.is_peer_archive || peer.is_gateway {
         // Such a copy is often fresh, so a closing in the present second counts as later.
-        (false, true) => Delivery::JoinsDated(boards, peer_s.saturating_sub(1)),
+        true => Delivery::JoinsDated(boards, peer_s.saturating_sub(1)),
         // The estimate is rounded down.
-        (false, false) => Delivery::JoinsDated(boards, peer_s.saturating_add(1)),
+        false => Delivery::JoinsDated(boards, peer_s.saturating_add(1)),
     });
+    current_boards
 }
 
 /// The entries of `encoded_dots`, which may be empty.

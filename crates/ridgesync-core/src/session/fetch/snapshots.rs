@@ -28,6 +28,8 @@ pub struct SnapshotReceiver {
     snapshot_cut: SnapshotCut,
     cut_id: u64,
     options: StagingOptions,
+    /// The joining boards whose last piece confirms the join.
+    current_boards: BoardSet,
     reader: SlotReader,
     /// The boards whose heads have not arrived, and the ranges of those that the run has in part.
     later_boards: VecDeque<BoardId>,
@@ -43,6 +45,7 @@ impl SnapshotReceiver {
     pub fn new(
         run: SnapshotRun,
         options: StagingOptions,
+        current_boards: BoardSet,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<Self, DecodeError> {
         if run.ranges.iter().any(|(_, start, end)| end.as_ref().is_some_and(|end| end <= start)) {
@@ -64,6 +67,7 @@ impl SnapshotReceiver {
             cut_id: snapshot_cut.compute_id(),
             snapshot_cut,
             options,
+            current_boards,
             reader: SlotReader::new(context, BoardMap::default()),
             later_boards: run.boards.iter().collect(),
             ranges: run.ranges.into_iter().map(|(board, start, end)| (board, (start, end))).collect(),
@@ -124,6 +128,9 @@ impl SnapshotReceiver {
         if !self.pieces.is_empty() {
             deliveries.push(Delivery::Labels(std::mem::take(&mut self.labels)));
         }
+        let complete = self.pieces.iter().filter(|(_, piece)| piece.end.is_none()).map(|(board, _)| *board);
+        let confirmed = self.current_boards.intersection(&complete.collect());
+        deliveries.extend((!confirmed.is_empty()).then_some(Delivery::JoinsConfirmed(confirmed)));
         for (board, piece) in self.pieces.extract_if(.., |(board, _)| deferred.boards.contains(*board)) {
             let (buffered, is_last) = (deferred.deliveries.entry(board).or_default(), piece.end.is_none());
             buffered.push(Delivery::Snapshots(self.snapshot_cut.clone(), vec![(board, piece)], self.options));
