@@ -1,6 +1,6 @@
 # The identity of a request
 
-> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn.
+> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation.
 
 ## Problem
 
@@ -37,7 +37,31 @@ A state transfer and a snapshot have no identities. A stored entry grows by 9 by
 Deriving alone would diverge. A new board counts as empty at the visible cut, and a private one as covered by every archived entry. Both are false for a board that a replaced disk has created: an archive can write on it as soon as it has the name.
 So such a board is never private, and starts as unverified unless the log and the archives' list of foreign writes show that no visible entry touches it.
 
-**Withdrawn.** The derived ids [broke Atomic and stalled crews](../bugs/0.7/retried-board-creation.md).
+That first attempt was withdrawn, since it [broke Atomic and stalled crews](../bugs/0.7/retried-board-creation.md). Notices that hid the unused one of two random ids replaced it, and left three wrong answers.
+
+### The second attempt
+
+The first one asked whether a visible entry touches the board, which a tablet cannot know. The second makes every entry on the board follow a *creation entry* of its tablet. A cut can then touch the board only if it has an own entry
+that the log lacks, which never holds without a restore. So a new board is empty and private as before, and the rule that ends a private board already stops at such an entry.
+
+The one write that followed no creation entry was that of a device which had only the name. The label now lists those entries, and an archive waits for one.
+
+| for a tablet whose cut has unknown own entries | result |
+|---|---|
+| Show the board empty | It breaks Atomic: the first attempt. |
+| Draw a random id | Rejected on paper. It stays available, but keeps the wrong answers and their notices. |
+| A writer of its own for each creation, so that the cut tells | Rejected on paper. Both attempts would have one dot, or the nonce would be too short. |
+| **Join the board** | Chosen. A new board of such a tablet is `joining` until an archive serves it. |
+
+| how an archive recognizes the board | result |
+|---|---|
+| A marker in the id | Rejected on paper. Sixteen bits leave 24 for the hash, and fewer match too many boards of earlier releases. |
+| **An update in the label** | Chosen. By the format, it takes about 14 bytes for each such board of a tablet. |
+
+A placeholder can have been any creation entry. Joining each board of such a tablet for good would break Available, so its write-offs are part of the hash.
+
+Derived ids are scattered, and by the format each takes about 4 bytes in a set. Relaying tablets exchange their whole directories, so 20,000 imported boards would add about 80 kB to each first meeting.
+The requests of `ridgesync import` therefore keep consecutive ids. It finds its boards by name, and its items have no `request_id`.
 
 ## Left
 

@@ -1,5 +1,5 @@
-"""Expected: devices list one board for a repeated creation while only one has a write (A2), also after its rename. The
-unused one is listed again, with the old name. In the control the board gets a task instead.
+"""Expected: devices list one board for a repeated creation while only one has a write (A2), also after its rename. In
+the faulty build the unused one is listed again, with the old name. In the control the board gets a task instead.
 """
 
 from support.api import update_board

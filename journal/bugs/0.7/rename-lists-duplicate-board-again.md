@@ -4,10 +4,10 @@
 
 **Showed as** an empty board with the old name, on every device.
 
-**Cause.** `View::list_boards` omits a duplicate only while the present names are equal.
+**Cause.** `View::list_boards` omitted a duplicate only while the present names were equal.
 
-**Fix.** Open, and not attempted. The names of the creations could be compared when the notice is issued.
+**Fix.** A repeated creation [returns the same board](retried-board-creation.md).
 
-**Test.** `answers/rename_lists_duplicate_board_again`, an expected failure.
+**Test.** `answers/rename_lists_duplicate_board_again`.
 
-**Cost.** None.
+**Cost.** That of the derived ids.

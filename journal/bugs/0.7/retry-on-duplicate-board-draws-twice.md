@@ -6,8 +6,8 @@
 
 **Cause.** The repeated creation returns another id, so the next request has other operations and is no copy.
 
-**Fix.** Open, and not attempted. The comparison of copies could treat the boards of a `DuplicateBoards` notice as equal.
+**Fix.** A repeated creation [returns the same board](retried-board-creation.md).
 
-**Test.** `safety/retry_on_duplicate_board_draws_twice`, an expected failure.
+**Test.** `safety/retry_on_duplicate_board_draws_twice`.
 
-**Cost.** None.
+**Cost.** That of the derived ids.

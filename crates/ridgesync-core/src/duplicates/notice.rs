@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::duplicates::{LostVersions, Redirection};
-use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, RequestCopy};
+use crate::{DeviceId, Dot, DotRange, DotSet, RequestCopy};
 
 /// An order that the fleet authority signs, or a report that any device can issue.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -52,15 +52,6 @@ pub enum Notice {
         /// The part of the request's identity that releases before 0.7 did not store.
         extension: u64,
     },
-    /// A restored device has created two boards for one request. Devices list one that they do not store only if it is needed.
-    DuplicateBoards {
-        /// The board whose creation has the lower stamp.
-        earlier: BoardId,
-        /// The other one.
-        later: BoardId,
-    },
-    /// A transaction has written on this board of a [`Notice::DuplicateBoards`], so every device lists it.
-    UsedBoard(BoardId),
 }
 
 impl Notice {
@@ -107,8 +98,7 @@ impl Notice {
     /// Whether the notice is within its limits.
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Revocation { .. } | Self::UsedBoard(_) => true,
-            Self::DuplicateBoards { earlier, later } => earlier != later,
+            Self::Revocation { .. } => true,
             Self::RangeRevocation { first, last } => first <= last,
             Self::Statement(content) => content.len() <= Self::MAX_STATEMENT_LENGTH,
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),

@@ -21,6 +21,7 @@ mod presentation;
 mod private_boards;
 mod recovery;
 mod reports;
+mod requested_boards;
 mod requests;
 mod sharing;
 mod staging;
@@ -52,6 +53,8 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// Equal at two starts only if the store has not been replaced by a copy between them. By default it is `seed`.
     pub lineage: u64,
+    /// Equal at every start of this device, and unknown to its clients. The id of a board with a `request_id` derives from it.
+    pub secret: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
     /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
@@ -78,6 +81,7 @@ impl ReplicaConfig {
             is_archive,
             seed,
             lineage: seed,
+            secret: 0,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
@@ -86,8 +90,15 @@ impl ReplicaConfig {
     }
 
     fn to_settings(self) -> Settings {
-        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
-        Settings { run: RunId::from_seed(seed), relay_budget_bytes, retention_s, min_coalesced_count, tuning }
+        let Self { seed, secret, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
+        Settings {
+            run: RunId::from_seed(seed),
+            secret,
+            relay_budget_bytes,
+            retention_s,
+            min_coalesced_count,
+            tuning,
+        }
     }
 }
 

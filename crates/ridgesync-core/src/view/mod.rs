@@ -123,7 +123,7 @@ impl View {
         self.boards().get(&board).map_or_else(|| self.check_access(board).and(self.0.get_board(board)), Ok)
     }
 
-    /// Every board that this device knows of, ascending by id. An unused duplicate is listed only by a tablet that stores it.
+    /// Every board that this device knows of, ascending by id. An archive omits one whose creation has yet to arrive.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         let known = self
             .0
@@ -131,18 +131,11 @@ impl View {
             .boards()
             .union(&self.0.active().union(self.0.joining()).difference(self.0.hidden()));
         let current_as_of_s = self.get_current_as_of_s();
-        let is_omitted = |&(board, counted): &(BoardId, BoardId)| {
-            let [info, counted_info] = [board, counted].map(|id| self.describe_board(id, None));
-            (self.is_archive() || info.state == BoardStatus::Absent)
-                && known.contains(counted)
-                && info.name == counted_info.name
+        let omitted = match self.is_archive() {
+            true => self.0.select_uncreated_boards(&known.difference(self.0.active())),
+            false => BoardSet::default(),
         };
-        let omitted = self.0.notices().list_unused_duplicates().filter(is_omitted).map(|(board, _)| board);
-        known
-            .difference(&omitted.collect())
-            .iter()
-            .map(|id| self.describe_board(id, current_as_of_s))
-            .collect()
+        known.difference(&omitted).iter().map(|id| self.describe_board(id, current_as_of_s)).collect()
     }
 
     /// The name and state of the board `id`.

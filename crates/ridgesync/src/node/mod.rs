@@ -31,6 +31,7 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{
     BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice, View,
 };
+use ring::hmac;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -117,6 +118,7 @@ impl Node {
             min_coalesced_count: config.min_coalesced_count,
             tuning: crate::session::create_tuning(info.is_archive),
             lineage: crate::lineage::renew_lineage(&config.data_directory, &info),
+            secret: derive_secret(&identity.seed),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
@@ -564,4 +566,10 @@ impl Network {
     ) -> JoinHandle<()> {
         self.host.tasks.spawn_on(self.supervisor.clone().run_task(cancellation, task), &self.runtime)
     }
+}
+
+/// The value of [`ReplicaConfig::secret`] for the device key with `seed`. It reveals nothing of that key.
+fn derive_secret(seed: &[u8; 32]) -> u64 {
+    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, seed), b"ridgesync replica secret 1");
+    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
 }
