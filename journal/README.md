@@ -200,6 +200,7 @@ Each has a file of its own.
 - [An archive overflowed its stack on the request of a tablet without an active board](bugs/0.7/archive-replans-without-end.md)
 - [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
 - [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
+- [`attachment add` replaced an earlier file with the same name](bugs/0.7/attachment-replaces-file-with-same-name.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
 - [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
@@ -220,6 +221,7 @@ Each has a file of its own.
 - [A commit on an archive waited seconds for the merge of an upload](bugs/0.7/commit-waits-for-merge.md)
 - [The console's conditions, messages and names misled](bugs/0.7/console-conditions-and-names-mislead.md)
 - [The console hid alerts, and showed unsent ones as delivered](bugs/0.7/console-hides-alerts-and-their-delivery.md)
+- [The console reported success for a file that it had stored only in part](bugs/0.7/console-omits-refused-parts-of-file.md)
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [A courier downloaded the transactions of its own boards twice](bugs/0.7/courier-downloads-own-boards-twice.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
@@ -258,6 +260,7 @@ Each has a file of its own.
 - [A newly granted device shows every value as U+FFFD after a cut meeting](bugs/0.7/grant-precedes-keys-of-history.md)
 - [A half-closed client got an error with status 200](bugs/0.7/half-closed-client-gets-status-200.md)
 - [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
+- [The console named a later item with the same id](bugs/0.7/history-names-later-item.md)
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
@@ -302,6 +305,7 @@ Each has a file of its own.
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
+- [A search missed an attachment's name](bugs/0.7/search-omits-shown-attachment-name.md)
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
@@ -317,6 +321,7 @@ Each has a file of its own.
 - [Two authors of one attachment behind a courier were never confirmed](bugs/0.7/two-authors-reset-attachment-confirmation.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
 - [A move showed a written-off value without its transaction](bugs/0.7/unarchived-move-shows-written-off-value.md)
+- [`unfollow --leave` left nothing after a plain `unfollow`](bugs/0.7/unfollow-leaves-nothing-after-unfollow.md)
 - [Tasks that had never moved filled the bounds of a short meeting](bugs/0.7/unmoved-tasks-fill-bounds.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)

@@ -18,6 +18,9 @@ use crate::output::{Output, create_progress_bar, set_progress_length};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+const HASH_DIGIT_COUNT: usize = 6;
+const MAX_FIELD_NAME_CHARACTER_COUNT: usize = 57;
+
 #[derive(clap::Args)]
 pub struct AttachmentArguments {
     #[command(subcommand)]
@@ -34,7 +37,7 @@ enum AttachmentCommand {
         /// Also set a field of this item to that value
         #[arg(long)]
         item: Option<String>,
-        /// The field's name [default: the file's name]
+        /// The field's name [default: the file's name, with six digits of its hash]
         #[arg(long, value_name = "NAME", requires = "item")]
         field: Option<String>,
         /// The item's board, by name or id [default: the only board that shows the item]
@@ -82,9 +85,8 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
                 (open_file(&path)?, Directory::find_item_board(client, &item, board.as_deref())?);
             // A file for a mistyped item would travel all the same.
             client.get_item(board, &item)?;
-            let field =
-                field.unwrap_or_else(|| path.file_name().unwrap_or_default().to_string_lossy().into());
             let reference = client.add_attachment(&file)?;
+            let field = field.unwrap_or_else(|| format_field_name(&path, reference.hash()));
             let fields = [(field.clone(), Some(Value::Blob(reference.clone())))].into();
             let id = client.commit(&[Operation::Set { board, item: item.clone(), fields }], None)?;
             let value = json!({"blob": reference.hash(), "size": reference.size(), "transaction": id});
@@ -112,6 +114,15 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
             output.print(&json!({}), || "This device no longer stores or requests the attachment.".to_owned())
         }
     }
+}
+
+/// Cameras reuse file names, so the name has digits of `hash` before its extension, as in the console.
+fn format_field_name(path: &Path, hash: BlobHash) -> String {
+    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
+    let extension = path.extension().map(|text| format!(".{}", text.to_string_lossy())).unwrap_or_default();
+    let characters =
+        Vec::from_iter(format!("{stem}-{}{extension}", &hash.to_string()[..HASH_DIGIT_COUNT]).chars());
+    String::from_iter(&characters[characters.len().saturating_sub(MAX_FIELD_NAME_CHARACTER_COUNT)..])
 }
 
 fn parse_hash(text: &str) -> Result<BlobHash, String> {

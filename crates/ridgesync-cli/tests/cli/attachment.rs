@@ -14,7 +14,7 @@ fn a_file_is_attached_to_an_item_and_fetched_on_another_device() {
     let map = archive.write_file("map.pdf", &content);
     archive.run_failing(&["attachment", "add", map, "--item", "mistyped", "--board", "Tasks"]);
     assert_eq!(archive.run_json(&["status"])["attachments"]["used_bytes"], 0);
-    archive.run(&["attachment", "add", map, "--item", "line"]);
+    archive.run(&["attachment", "add", map, "--item", "line", "--field", "map.pdf"]);
     crew.join_boards(&archive, &["Tasks"]);
 
     let reference = crew.run_json(&["item", "show", "line"])["fields"]["map.pdf"].to_string();

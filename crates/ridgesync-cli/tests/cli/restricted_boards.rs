@@ -155,7 +155,15 @@ fn attachment_passes_an_archive_without_the_grant() {
     let fleet = Fleet::new();
     let (hq, [medic, nurse], _) = start_ward(&fleet);
     let content = "Zylberstein's chart. ".repeat(20_000);
-    medic.run(&["attachment", "add", medic.write_file("chart", &content), "--item", "p1"]);
+    medic.run(&[
+        "attachment",
+        "add",
+        medic.write_file("chart", &content),
+        "--item",
+        "p1",
+        "--field",
+        "chart",
+    ]);
     [&medic, &nurse].into_iter().for_each(|device| drop(device.sync_with(&hq)));
     let reference = read_fields(&nurse, "p1")["chart"].clone();
     assert_contains(

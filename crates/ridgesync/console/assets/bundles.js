@@ -16,6 +16,8 @@ import { showNotice } from "./notices.js";
  * @property {number} new_transaction_count
  * @property {number} new_alert_count
  * @property {number} new_attachment_count
+ * @property {number} refused_transaction_count
+ * @property {number} refused_attachment_count
  * @property {string[]} reply_attachments
  * @property {number} updated_board_count
  * @property {number} held_back_count
@@ -89,17 +91,25 @@ async function showReport(report, passphrase) {
 }
 
 /** @param {BundleReport} report */
-async function describeWarning({
-  missing_boards: missing,
-  unapplied_boards: unapplied,
-  held_back_count: heldBackCount,
-}) {
+async function describeWarning(report) {
+  const describeCount = (/** @type {number} */ count, /** @type {string} */ noun, /** @type {string} */ state) =>
+    count > 0 ? `${formatCount(count, noun)} ${state}.` : "";
+  const warnings = [
+    await describeUnappliedBoards(report),
+    describeCount(report.refused_transaction_count, "edit", "on other boards not stored: the relay budget has no room"),
+    describeCount(report.refused_attachment_count, "attachment", "not stored: the budget or the disk has no room"),
+    describeCount(report.held_back_count, "edit", "held back until earlier ones arrive"),
+  ];
+  return warnings.filter(Boolean).join(" ");
+}
+
+/** @param {BundleReport} report */
+async function describeUnappliedBoards({ missing_boards: missing, unapplied_boards: unapplied }) {
   if (missing.length > 0) {
     const named = missing.slice(0, MAX_NAMED_BOARD_COUNT);
     const getName = await loadBoardNames(named);
     const names = named.map((board) => getName(board)).join(", ") + (named.length < missing.length ? ", …" : "");
     return `Its boards were not applied, since it lacks ${formatCount(missing.length, "board")} of this device: ${names}.`;
   }
-  if (unapplied.length > 0) return `It is too old to bring ${formatCount(unapplied.length, "board")} up to date.`;
-  return heldBackCount > 0 ? `${formatCount(heldBackCount, "edit")} held back until earlier ones arrive.` : "";
+  return unapplied.length > 0 ? `It is too old to bring ${formatCount(unapplied.length, "board")} up to date.` : "";
 }

@@ -29,6 +29,8 @@ import { getDeviceName, getStatus } from "./status.js";
 const PAGE_SIZE = 50;
 /** A page looks up the titles of at most this many items, and names the others by their ids. */
 const MAX_TITLE_COUNT = 200;
+/** An id that the node or the console has generated. No two items have it. */
+const GENERATED_ID_PATTERN = /^(i\d{18,}|[\da-f]{24})$/;
 
 /** Lists the changes of `item`, the latest first. @param {string} board @param {Pick<Item, "id" | "fields">} item */
 export function openItemHistory(board, item) {
@@ -97,14 +99,23 @@ export async function loadItemNames(operations) {
   return (/** @type {Operation} */ operation) => names.get(getKey(operation)) ?? isolateText(operation.item);
 }
 
-/** Returns fields with the title of the item `id`, from its history if it has left `board`. @param {string} board @param {string} id @returns {Promise<Item["fields"]>} */
+/**
+ * Returns fields with the title of the item `id`, from its history if it has left `board`. Returns none if several items
+ * may have had that id there, since an operation does not say which of them it changed.
+ * @param {string} board @param {string} id @returns {Promise<Item["fields"]>}
+ */
 async function loadTitleFields(board, id) {
   /** @type {Item | null} */
   const item = await getJson(`v1/boards/${board}/item`, { id }).catch(() => null);
-  if (item) return item.fields;
+  const isGenerated = GENERATED_ID_PATTERN.test(id);
+  if (item && isGenerated) return item.fields;
   /** @type {ChangePage} */
-  const { changes } = await getJson(`v1/boards/${board}/item/history`, { id, limit: PAGE_SIZE });
-  const fields = Object.assign({}, ...changes.flatMap(({ ops }) => ops.map((operation) => operation.fields)));
+  const { changes, previous } = await getJson(`v1/boards/${board}/item/history`, { id, limit: PAGE_SIZE });
+  const operations = changes.flatMap(({ ops }) => ops);
+  const localOperations = operations.filter((operation) => [operation.board, operation.to].includes(board));
+  const hasLaterArrival = localOperations.slice(1).some(({ op, to }) => op === "create" || to === board);
+  if (!isGenerated && (previous || hasLaterArrival)) return {};
+  const fields = item?.fields ?? Object.assign({}, ...operations.map((operation) => operation.fields));
   return fields[getTitleField({ fields })] ? fields : {};
 }
 

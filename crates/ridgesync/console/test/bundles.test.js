@@ -48,3 +48,17 @@ test("an encrypted file and its reply complete a join without a meeting", async 
   await findRow(camp.page, "Hose").waitFor();
   camp.assertClean();
 });
+
+test("reading a file warns of an attachment that has no room", async (context) => {
+  const [hq, engine] = await startDevices(context, "hq", "engine-12");
+  await hq.kill();
+  await hq.start("--attachment-budget", "1KiB");
+  await engine.request("POST", "/v1/blobs", { photo: "x".repeat(5_000) });
+  const [camp, office] = await Promise.all([openConsole(context, engine), openConsole(context, hq)]);
+  await camp.page.getByRole("heading", { name: "engine-12" }).waitFor();
+  await tapButton(camp.page, "Sync");
+  await tapButton(camp.page, "Write a file");
+  await chooseFile(office.page, await downloadFile(camp.page));
+  await submitForm(office.page, {});
+  await office.page.locator(".warning", { hasText: "1 attachment not stored" }).waitFor();
+});

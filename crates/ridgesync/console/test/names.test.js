@@ -34,6 +34,30 @@ test("a lost move and a device's edits name items by their titles, also deleted 
   assertClean();
 });
 
+test("a history names an item by its id if another item has since taken that id", async (context) => {
+  const [archive] = await startDevices(context, "hq");
+  const [board, to] = [await archive.createBoard("Division A"), await archive.createBoard("Engine 12")];
+  const cache = await archive.createBoard("Cache");
+  await archive.commit(
+    { op: "create", board, item: "t-1", fields: { title: "Cut line" } },
+    { op: "create", board, item: "t-2", fields: { title: "Scout" } },
+    { op: "create", board: cache, item: "hose", fields: {}, counters: { count: 40 } },
+  );
+  await archive.commit(
+    { op: "move", board, item: "t-1", to },
+    { op: "move", board, item: "t-2", to },
+    { op: "add", board: cache, item: "hose", counter: "count", delta: -2 },
+  );
+  await archive.commit({ op: "delete", board: to, item: "t-1" });
+  await archive.commit({ op: "create", board, item: "t-1", fields: { title: "Evacuate the school" } });
+
+  const { page } = await openConsole(context, archive);
+  await tapButton(page, "Cache");
+  await tapButton(findRow(page, "hose"), "Edit");
+  await tapButton(page, "History");
+  await page.getByText("t-1: moved from Division A to Engine 12; Scout: moved from").waitFor();
+});
+
 test("boards, items and devices with equal names are told apart", async (context) => {
   const [archive, first, second] = await startDevices(context, "hq", "engine-12", "engine-12");
   const { page: firstPage } = await openConsole(context, first);

@@ -11,6 +11,9 @@ use crate::text::Search;
 /// The hexadecimal digits of an id from `generateId` in the console.
 const GENERATED_ID_LENGTH: usize = 24;
 
+/// The magnitudes that JavaScript prints without an exponent.
+const CONSOLE_DECIMAL_RANGE: std::ops::Range<f64> = 1e-6..1e21;
+
 /// What an item must be and have.
 #[derive(Clone, Debug)]
 pub(super) struct Selector {
@@ -59,7 +62,8 @@ impl Selector {
             && (self.search.is_empty() || self.is_found(slot, missing_fields))
     }
 
-    /// Searches the id, the counts and the field values, except attachments and the outdated values of `missing_fields`.
+    /// Searches the id, the counts and the field values, except the outdated ones of `missing_fields`. For an attachment it
+    /// searches the field's name, which is that of the file.
     fn is_found(&mut self, slot: &Slot, missing_fields: &[String]) -> bool {
         let data = &slot.parse_shown();
         let is_id_skipped = self.searched_generated_id.as_ref().is_some_and(|searched| {
@@ -70,14 +74,17 @@ impl Selector {
         let id = (!is_id_skipped).then(|| Cow::Borrowed(slot.id()));
         let fields = list_fields(data)
             .filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
-        let values =
-            fields.filter(|(_, value)| BlobReference::from_value(*value).is_none()).map(|(_, value)| {
-                match value {
-                    ValueRef::Text(text) => decode_text(text).into(),
-                    ValueRef::Int(integer) => integer.to_string().into(),
-                    other => serde_json::json!(other.to_value()).to_string().into(),
-                }
-            });
+        let values = fields.map(|(name, value)| match value {
+            _ if BlobReference::from_value(value).is_some() => decode_text(name).into(),
+            ValueRef::Text(text) => decode_text(text).into(),
+            ValueRef::Int(integer) => integer.to_string().into(),
+            // The command line shows 1e-6, and the console 0.000001.
+            ValueRef::Float(bits) if CONSOLE_DECIMAL_RANGE.contains(&f64::from_bits(bits).abs()) => {
+                let float = f64::from_bits(bits);
+                format!("{} {float}", serde_json::json!(float)).into()
+            }
+            other => serde_json::json!(other.to_value()).to_string().into(),
+        });
         let counts = list_counts(data).map(|(_, count)| count.to_string().into());
         self.search.is_match(id.into_iter().chain(values).chain(counts))
     }
