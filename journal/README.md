@@ -119,7 +119,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
-| [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn. |
+| [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation. |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
 | [restricted-board-marker](decisions/restricted-board-marker.md) | The top 16 bits of a restricted board's counter are fixed. A board without that marker is ordinary, and one with it is withheld until its name or a value has arrived. |
 | [restricted-boards](decisions/restricted-boards.md) | Values are sealed as text at the node's API, and reads go through one presented view with decrypted copies. Keys regress from the authority's, so a grant is one key and nothing further is stored. |
@@ -256,6 +256,7 @@ Each has a file of its own.
 - [A full tablet evicted a new alert on arrival](bugs/0.7/full-tablet-evicts-newest-alert.md)
 - [A full tablet deleted the only copy of its acknowledgement](bugs/0.7/full-tablet-evicts-own-acknowledgement.md)
 - [A contact in the future hid a stale device](bugs/0.7/future-contact-hides-stale-device.md)
+- [A gateway uploaded one crew's bulk before another crew's edit](bugs/0.7/gateway-uploads-bulk-before-other-crew.md)
 - [Generated ids repeat after a restart](bugs/0.7/generated-ids-repeat-after-restart.md)
 - [A newly granted device shows every value as U+FFFD after a cut meeting](bugs/0.7/grant-precedes-keys-of-history.md)
 - [A half-closed client got an error with status 200](bugs/0.7/half-closed-client-gets-status-200.md)
@@ -282,6 +283,7 @@ Each has a file of its own.
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
+- [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
 - [A prepared archive had no log mirror](bugs/0.7/prepared-archive-lacks-log-mirror.md)

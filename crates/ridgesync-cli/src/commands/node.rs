@@ -53,7 +53,7 @@ pub struct NodeArguments {
     /// On sessions that a peer opens, download only what this device's own boards need
     #[arg(long, env = "RIDGESYNC_NO_RELAY_ON_ACCEPT", value_parser = FalseyValueParser::new())]
     no_relay_on_accept: bool,
-    /// Download each transaction of a large catch-up, so that the change stream lists every id; costs bytes
+    /// Download each transaction of a large catch-up, so that the change stream lists its id; costs bytes
     #[arg(long, env = "RIDGESYNC_NO_COALESCING", value_parser = FalseyValueParser::new())]
     no_coalescing: bool,
     /// What this device keeps for other devices' boards, in bytes or as in 64MiB [default: 2GiB]

@@ -124,7 +124,7 @@ impl<S: Store> Replica<S> {
     /// Recovers the last flushed state of `store`, or starts empty.
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
         let state = load_state((config.device, config.is_archive), config.to_settings(), &store)?;
-        debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
+        debug_assert_eq!(state.list_violations(), [""; 0], "after recovery");
         let mut replica = Self::from_state(store, state, Author::new(config.seed, config.lineage));
         if replica.staging.state.persistence().needs_upgrade() {
             replica.convert_store()?;
@@ -161,6 +161,11 @@ impl<S: Store> Replica<S> {
     fn from_state(store: S, state: State, author: Author) -> Self {
         let staging = Staging::new(store, state, author);
         Self { tasks: Tasks::new(&staging.state), staging, converted_state: None, damaged: Vec::new() }
+    }
+
+    /// The invariants that the stored state breaks. A flush refuses to add one, so a host reports them once, after the start.
+    pub fn list_invariant_violations(&self) -> Vec<String> {
+        self.staging.flushed().list_violations()
     }
 
     /// The last flushed state.

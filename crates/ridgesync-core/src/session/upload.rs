@@ -142,7 +142,8 @@ pub fn confirm_upload(inputs: &Inputs<'_>, channel: &mut Channel) {
 }
 
 /// Whether this tablet and its local peers have written all unarchived entries that it stores. The crew has then met no
-/// other, which could have carried its entries to an archive.
+/// other, which could have carried its entries to an archive. A gateway's local peers are several crews, whose entries
+/// must not wait for each other in stamp order.
 fn is_crew_isolated(Inputs { state, config, hub, now, .. }: &Inputs<'_>) -> bool {
     let members = hub.lock_scheduler().collect_crew(now.monotonic_ms).members;
     let is_foreign = |device| {
@@ -150,7 +151,9 @@ fn is_crew_isolated(Inputs { state, config, hub, now, .. }: &Inputs<'_>) -> bool
             && device != config.peer
             && members.iter().all(|member| member.peer != device)
     };
-    !members.is_empty() && state.whole().difference(state.archived()).filter_devices(is_foreign).is_empty()
+    !state.role().is_gateway()
+        && !members.is_empty()
+        && state.whole().difference(state.archived()).filter_devices(is_foreign).is_empty()
 }
 
 fn has_unconfirmed_upload(inputs: &Inputs<'_>) -> bool {

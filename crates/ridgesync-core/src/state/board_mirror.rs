@@ -110,7 +110,7 @@ pub(crate) fn decode_updates<'a>(
         };
         record.into_iter().try_for_each(|record| decoder.apply_record(record))?;
     }
-    decoder.finish_state().filter(|state| state.check_invariants(state).is_ok())
+    decoder.finish_state().filter(|state| state.check_parts(state, state).iter().all(Result::is_ok))
 }
 
 impl State {

@@ -1,20 +1,49 @@
 //! Lets each part check what the state alone shows of its invariant.
 
-use super::State;
+use super::{State, StateImage};
 use crate::DotSet;
 
 impl State {
     /// Checks the state, and the step to it from `previous`. The cost follows the numbers of devices and of changed
     /// boards, not the length of the history. The error names the invariant and a dot or board that breaks it.
+    ///
+    /// A violation that `previous` has by itself must not block every write, so it is no error. All other checks still apply.
     pub fn check_invariants(&self, previous: &Self) -> Result<(), String> {
-        self.replica_set.check_invariants(&previous.replica_set)?;
-        self.visibility.check_invariants(self, previous)?;
-        self.custody.check_invariants(self, previous)?;
-        self.retention.check_invariants(self, &previous.retention)?;
-        self.snapshots.check_invariants(&previous.snapshots)?;
-        self.notices.check_invariants(&previous.notices)?;
-        self.directory.check_invariants(&previous.directory)?;
-        self.freshness.check_invariants()
+        let results = self.check_parts(previous, previous);
+        if results.iter().all(Result::is_ok) {
+            return Ok(());
+        }
+        let standalone = previous.check_parts_alone().into_iter().zip(self.check_parts_alone());
+        results.into_iter().zip(standalone).try_for_each(|(result, (before, after))| {
+            if before.is_err() && result == after { Ok(()) } else { result }
+        })
+    }
+
+    /// The invariants that this state breaks by itself, at most one for each part.
+    pub fn list_violations(&self) -> Vec<String> {
+        self.check_parts_alone().into_iter().filter_map(Result::err).collect()
+    }
+
+    /// A part skips the values that equal those of `previous`, so this compares them with an empty state.
+    fn check_parts_alone(&self) -> [Result<(), String>; 8] {
+        self.check_parts(&StateImage::default().into(), self)
+    }
+
+    pub(super) fn check_parts(
+        &self,
+        previous: &Self,
+        previous_for_custody: &Self,
+    ) -> [Result<(), String>; 8] {
+        [
+            self.replica_set.check_invariants(&previous.replica_set),
+            self.visibility.check_invariants(self, previous),
+            self.custody.check_invariants(self, previous_for_custody),
+            self.retention.check_invariants(self, &previous.retention),
+            self.snapshots.check_invariants(&previous.snapshots),
+            self.notices.check_invariants(&previous.notices),
+            self.directory.check_invariants(&previous.directory),
+            self.freshness.check_invariants(),
+        ]
     }
 }
 
@@ -34,7 +63,7 @@ pub(super) fn check_subset(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::{ArchiveTime, Piece, Role, RunId, StateImage};
+    use crate::state::{ArchiveTime, Piece, Role, RunId};
     use crate::{BoardId, BoardSet, Cut, DeviceId, Dot, WriterId};
 
     #[test]
@@ -109,5 +138,28 @@ mod tests {
         assert!(
             check(&|image| image.archive_times = [2, 1].map(create_time).into()).contains("not ascending")
         );
+    }
+
+    #[test]
+    fn an_earlier_violation_is_listed_and_turns_no_other_check_off() {
+        let dots: DotSet = [Dot::new(WriterId::new(DeviceId(1), 5), 1)].into_iter().collect();
+        let create_state = |change: &dyn Fn(&mut StateImage)| {
+            let mut image = StateImage {
+                visible: dots.clone().try_into().unwrap(),
+                whole: dots.clone(),
+                role: Role::Gateway,
+                ..StateImage::default()
+            };
+            image.retained.insert(BoardId(7), Piece::default());
+            change(&mut image);
+            State::from(image)
+        };
+        let previous = create_state(&|_| ());
+        assert_eq!(previous.list_violations().len(), 2, "{:?}", previous.list_violations());
+        let check = |change: &dyn Fn(&mut StateImage)| create_state(change).check_invariants(&previous);
+        assert_eq!(check(&|image| _ = image.retained.insert(BoardId(8), Piece::default())), Ok(()));
+        assert!(check(&|image| image.visible = Cut::new()).unwrap_err().contains("the previous visible cut"));
+        let error = check(&|image| _ = image.names.insert(BoardId(7), "A".into())).unwrap_err();
+        assert!(error.starts_with("the directory"), "{error}");
     }
 }

@@ -51,7 +51,7 @@ pub enum Table {
     Journal = 2,
     /// The transaction id for each `request_id`.
     Requests = 3,
-    /// For each peer, the sets that the next session can refer to. Losing them costs only bytes.
+    /// The values of a `CacheKey`. Losing them costs bytes, and what an archive knows of the fleet until the next reports.
     Baselines = 4,
     /// The dots of the whole entries for each device and request hash. A recovery builds it again from the entries.
     RequestEntries = 5,

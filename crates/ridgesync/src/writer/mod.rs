@@ -45,7 +45,10 @@ impl Writer {
         let run_thread = move || {
             let _shutdown_guard = shutdown.drop_guard();
             match Storage::open(lock, config, clock.clone()) {
-                Ok(storage) => {
+                Ok(mut storage) => {
+                    for violation in storage.replica().list_invariant_violations() {
+                        tracing::error!(violation, "the stored state breaks an invariant");
+                    }
                     let (publisher, counts) = (storage.publisher().clone(), storage.counts().clone());
                     let _ = start_sender.send(Ok((publisher, counts, storage.load_peer_names())));
                     let _ = exit_sender.send(EventLoop::new(storage, clock).run(request_receiver));

@@ -9,7 +9,8 @@ use crate::types::serialization::serialize;
 impl<S: Store> Staging<S> {
     /// Checks the staged state, and writes what the store's next commit needs to make it durable.
     pub fn write_changes(&mut self) -> Result<(), StoreError> {
-        self.check_invariants()?;
+        // A defect, or a peer that lies, fails one session or request and leaves the stored state right.
+        self.state.check_invariants(&self.flushed.0).map_err(StoreError::InvariantViolated)?;
         if self.state.role().is_archive() {
             let (previous, state) = (&self.flushed.0, &self.state);
             // A flush without events must need no space.
@@ -25,18 +26,6 @@ impl<S: Store> Staging<S> {
         self.record_upgrade()?;
         self.journal_record.clear();
         self.state.write_save_point(&mut self.store)
-    }
-
-    /// Refuses a flush that breaks an invariant, so that a defect, or a peer that lies, fails one session or request
-    /// and leaves the stored state right. A violation that the flushed state already has must not block every write.
-    fn check_invariants(&self) -> Result<(), StoreError> {
-        let flushed = &self.flushed.0;
-        match self.state.check_invariants(flushed) {
-            Err(violation) if flushed.check_invariants(flushed).is_ok() => {
-                Err(StoreError::InvariantViolated(violation))
-            }
-            _ => Ok(()),
-        }
     }
 
     fn write_journal_record(&mut self) -> Result<(), StoreError> {
