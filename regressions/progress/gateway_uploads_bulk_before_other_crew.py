@@ -36,5 +36,5 @@ with contextlib.closing(SatelliteProxy(archive, WINDOW_BYTES)) as proxy:
     gateway.sync_with(proxy, metered=True)
 check_condition(
     "medevac" in archive.read_items(tasks),
-    f"a window of {WINDOW_BYTES} bytes brought {len(archive.read_items(inventory))} rows, but not the other crew's edit",
+    f"a window of {WINDOW_BYTES} bytes brought {len(archive.read_items(inventory))} rows without the other edit",
 )
