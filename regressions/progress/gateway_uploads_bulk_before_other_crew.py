@@ -1,6 +1,6 @@
 """Expected: one crew's bulk does not delay another crew's edit on a gateway's uplink (N13), also while both crews are
 connected to the gateway. The control disconnects the crew with the bulk.
-Without the fix: the gateway takes both for one isolated crew, and uploads all entries in stamp order in its first flight.
+Without the fix: the gateway takes both for one isolated crew, and uploads all entries in stamp order.
 """
 
 import contextlib
