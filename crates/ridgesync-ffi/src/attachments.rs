@@ -43,6 +43,8 @@ pub struct AttachmentStatus {
     pub size: Option<u64>,
     /// How many of those bytes are here.
     pub received_bytes: u64,
+    /// Whether it is requested and offered, and the budget or the disk has no room for it.
+    pub lacks_room: bool,
 }
 
 #[uniffi::export]

@@ -135,7 +135,9 @@ fn wait_for_attachment(hash: BlobHash, timeout: Duration, client: &Client) -> Re
         match client.read_attachment(hash)? {
             AttachmentResponse::Content(content) => return Ok(content),
             AttachmentResponse::Pending(status) if start.elapsed() >= timeout => {
-                bail!("the attachment {}. Sync, and repeat this command", describe_status(&status))
+                let remedy =
+                    if status.lacks_room { "Make room or raise --attachment-budget, sync" } else { "Sync" };
+                bail!("the attachment {}. {remedy}, and repeat this command", describe_status(&status))
             }
             AttachmentResponse::Pending(status) => {
                 set_progress_length(&bar, status.size);
@@ -157,6 +159,12 @@ fn describe_status(status: &AttachmentStatus) -> String {
     match (status.state, status.size) {
         (AttachmentState::Absent, _) => "is not here, and not requested".to_owned(),
         (AttachmentState::Requested, None) => "is requested, and no peer has offered it yet".to_owned(),
+        (AttachmentState::Requested, Some(size)) if status.lacks_room => {
+            format!(
+                "is requested, and the attachment budget or the disk has no room for its {}",
+                format_size(size)
+            )
+        }
         (AttachmentState::Requested, Some(size)) => {
             format!(
                 "is requested, and {} of {} are here",

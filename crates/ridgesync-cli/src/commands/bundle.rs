@@ -92,6 +92,12 @@ pub fn run_bundle_command(arguments: BundleArguments, client: &Client, output: O
                     .context("the import has succeeded, but not the reply")?;
                 lines.push(format_export(&path, summary));
                 value["reply"] = json!(summary);
+            } else if !report.is_archive && report.reply_boards.len() + report.reply_attachments.len() > 0 {
+                lines.push(format!(
+                    "--reply FILE would send that device {} and {}.",
+                    format_count(report.reply_boards.len(), "board"),
+                    format_count(report.reply_attachments.len(), "requested attachment"),
+                ));
             }
             output.print(&value, || lines.join("\n"))?;
             check_boards(&report, client)
@@ -122,9 +128,7 @@ fn format_export(path: &Path, summary: BundleSummary) -> String {
 fn format_report(report: &BundleReport) -> Vec<String> {
     let origin = format!("{} of {}", escape_controls(&report.device_name), format_time(report.exported_at_s));
     let mut lines = vec![match report.is_redundant {
-        true => format!(
-            "The file from {origin} has nothing new: it was imported before, or is older than this device's data."
-        ),
+        true => format!("The file from {origin} has nothing new for this device."),
         false => format!(
             "Imported the file from {origin}: {}, {}, {} and {}.",
             format_count(report.new_transaction_count, "new transaction"),

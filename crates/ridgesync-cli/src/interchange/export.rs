@@ -70,6 +70,7 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         }
     }
     let directory = directory.replace_boards(properties);
+    warn_of_assignments(&boards, &directory, client)?;
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
@@ -84,6 +85,29 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     output.print(&json!({ "board_count": board_count }), || {
         format!("Exported {} as {}.", format_count(board_count, "board"), format.name())
     })
+}
+
+/// No format has a place for a board's assignment.
+fn warn_of_assignments(
+    boards: &[(BoardId, &RawValue)],
+    directory: &Directory,
+    client: &Client,
+) -> Result<()> {
+    let assignments = match client.list_assignments(None) {
+        // A node of a release before 0.7 has none.
+        Err(error) if error.code() == Some("not_found") => Vec::new(),
+        result => result?.assignments,
+    };
+    for assignment in assignments {
+        if !assignment.boards.is_empty() && boards.iter().any(|(id, _)| *id == assignment.board) {
+            print_warning(&format!(
+                "board {:?} is exported without its assignment of {}: `ridgesync assignment list` shows it",
+                directory.get_name(assignment.board),
+                format_count(assignment.boards.len(), "board"),
+            ));
+        }
+    }
+    Ok(())
 }
 
 #[derive(serde::Deserialize)]

@@ -8,7 +8,7 @@ import { openWriteForm } from "./forms.js";
 import { showNotice } from "./notices.js";
 
 /** @import {BlobReference, Item} from "./api.js" */
-/** @typedef {{state: string, size: number | null, received_bytes: number}} AttachmentStatus */
+/** @typedef {{state: string, size: number | null, received_bytes: number, lacks_room?: boolean}} AttachmentStatus */
 
 const MAX_SIZE = 100 * 2 ** 20;
 /** Cameras reuse file names, so a field's name has this many digits of the hash. */
@@ -50,6 +50,8 @@ async function saveAttachment(name, { blob, size }) {
   if (content.type === "application/octet-stream") return saveFile(content, name);
   /** @type {AttachmentStatus} */
   const status = await getJson(`v1/blobs/${blob}/status`);
-  const progress = `${formatBytes(status.received_bytes)} of ${formatBytes(size)} are here`;
-  showNotice("write", `${isolateText(name)} is requested, and ${progress}. Sync, and tap it again.`, "warning");
+  const progress = status.lacks_room
+    ? `the attachment budget or the disk has no room for its ${formatBytes(size)}`
+    : `${formatBytes(status.received_bytes)} of ${formatBytes(size)} are here. Sync, and tap it again`;
+  showNotice("write", `${isolateText(name)} is requested, and ${progress}.`, "warning");
 }

@@ -62,6 +62,7 @@ impl AttachmentStore for Attachments {
     }
 
     fn record_holder(&self, offer @ AttachmentOffer { id, .. }: AttachmentOffer) {
+        self.record_offered_length(offer);
         let mut index = self.index.lock();
         let Some(known) = index.get_entry(id).map(|entry| entry.flags) else { return };
         let mut merged = Flags { is_forwarded: true, ..known };

@@ -51,6 +51,8 @@ pub(super) struct Progress {
 pub(super) struct Request {
     pub hop_count: u8,
     pub since_s: u64,
+    /// The length of the stored form, once a peer has offered it for this device's own request.
+    pub offered_length: Option<u32>,
 }
 
 /// The order in which attachments are evicted.
@@ -168,7 +170,8 @@ impl Index {
         if known_count == Some(hop_count) && hop_count > 1 {
             return false;
         }
-        self.requests.insert(id, Request { hop_count, since_s: wall_s });
+        let offered_length = self.requests.get(&id).and_then(|known| known.offered_length);
+        self.requests.insert(id, Request { hop_count, since_s: wall_s, offered_length });
         let list_others = || {
             self.requests
                 .iter()

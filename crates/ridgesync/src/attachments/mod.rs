@@ -44,6 +44,9 @@ pub struct AttachmentStatus {
     pub size: Option<u64>,
     /// How many of those bytes are here.
     pub received_bytes: u64,
+    /// Whether it is requested and offered, and the budget or the disk has no room for it. Omitted if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_room: bool,
 }
 
 /// The attachments of a device.

@@ -24,9 +24,16 @@ const CHECKED_CHUNK_COUNT: u32 = 16;
 /// A temporary file. Dropping it removes the file.
 pub(crate) struct Spool {
     pub(super) path: PathBuf,
-    pub(super) id: AttachmentId,
+    pub(crate) id: AttachmentId,
     pub(super) length: u32,
     pub(super) flags: Flags,
+}
+
+impl Spool {
+    /// For an attachment that was added on this device, and returns from its own file.
+    pub(crate) fn mark_as_own(&mut self) {
+        self.flags = Flags { is_own: true, is_used: true, is_forwarded: false, ..self.flags };
+    }
 }
 
 impl Drop for Spool {
@@ -73,8 +80,13 @@ impl Attachments {
         Ok((spool, BlobReference::new(hash, size).expect("the size is within the limit")))
     }
 
-    /// Reads the stored form of `offer` from `input`, and keeps it if this device takes it and the disk has room.
-    pub(crate) fn spool_offer(&self, offer: AttachmentOffer, input: impl Read) -> io::Result<Option<Spool>> {
+    /// Reads the stored form of `offer` from `input`, and keeps it if `is_taken` and the disk has room.
+    pub(crate) fn spool_offer(
+        &self,
+        offer: AttachmentOffer,
+        is_taken: bool,
+        input: impl Read,
+    ) -> io::Result<Option<Spool>> {
         let mut input = input.take(offer.length.into());
         let (flags, mut chunk) = (self.describe_download(&self.index.lock(), offer), Vec::new());
         let create_spool = || {
@@ -83,8 +95,7 @@ impl Attachments {
                 .ok()
                 .filter(|(_, file)| file.allocate_space().is_ok())
         };
-        let mut spool =
-            (is_valid_length(offer.length) && self.takes_offer(offer)).then(create_spool).flatten();
+        let mut spool = (is_valid_length(offer.length) && is_taken).then(create_spool).flatten();
         for start in (0..offer.length).step_by(CHUNK_LENGTH as usize) {
             chunk.clear();
             input.by_ref().take(CHUNK_LENGTH.into()).read_to_end(&mut chunk)?;
@@ -95,11 +106,15 @@ impl Attachments {
         Ok(spool.filter(|(_, file)| is_intact(file)).map(|(spool, _)| spool))
     }
 
-    /// Whether a bundle's `offer` is new here, and is needed by this device, an archive or a requester.
-    pub(crate) fn takes_offer(&self, offer: AttachmentOffer) -> bool {
+    /// Whether a bundle's `offer` is new here, and is needed by this device, an archive or a requester. `is_reply` says that it
+    /// answers this device's request, which can have expired since.
+    pub(crate) fn takes_offer(&self, offer: AttachmentOffer, is_reply: bool) -> bool {
         let index = self.index.lock();
         index.find_offer(offer.id).is_none()
-            && (self.is_archive || !offer.is_archived || index.requests.contains_key(&offer.id))
+            && (self.is_archive
+                || !offer.is_archived
+                || index.requests.contains_key(&offer.id)
+                || (is_reply && self.is_relaying()))
     }
 
     fn create_spool(&self, id: AttachmentId, length: u32, flags: Flags) -> Result<(Spool, AttachmentFile)> {

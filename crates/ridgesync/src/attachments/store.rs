@@ -11,7 +11,7 @@ use std::time::UNIX_EPOCH;
 use parking_lot::Mutex;
 use ridgesync_core::items::BlobHash;
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest};
+use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore};
 
 use super::confirmations::Confirmations;
 use super::format::{
@@ -39,6 +39,8 @@ const RESERVE_DIVISOR: u64 = 20;
 pub(crate) struct Attachments {
     pub(super) directory: PathBuf,
     pub(super) is_archive: bool,
+    /// Whether the relay budget is above 0.
+    is_relaying: bool,
     budget_bytes: Option<u64>,
     pub(super) clock: Arc<Clock>,
     pub(super) index: Mutex<Index>,
@@ -74,6 +76,7 @@ impl Attachments {
         Self {
             directory,
             is_archive,
+            is_relaying: config.relay_budget_bytes > 0,
             budget_bytes,
             clock,
             index,
@@ -84,6 +87,10 @@ impl Attachments {
 
     pub(crate) fn is_archive(&self) -> bool {
         self.is_archive
+    }
+
+    pub(crate) fn is_relaying(&self) -> bool {
+        self.is_relaying
     }
 
     /// Returns a reader if the attachment is here and intact. Otherwise it is requested from peers.
@@ -120,11 +127,15 @@ impl Attachments {
             };
         let length = index.get_entry(id).map(|entry| entry.length);
         let progress = index.get_entry(id).and_then(|entry| Some(entry.download.as_ref()?.progress.clone()));
+        let offered_length =
+            index.requests.get(&id).and_then(|request| request.offered_length).filter(|_| length.is_none());
+        let lacks_room = offered_length.is_some_and(|length| !self.has_room(&index, length));
         drop(index);
         let stored_length = progress.map(|progress| progress.lock().stored_length).or(length);
         AttachmentStatus {
             state,
-            size: length.map(compute_size),
+            size: length.or(offered_length).map(compute_size),
+            lacks_room,
             received_bytes: stored_length.map_or(0, compute_size),
         }
     }
@@ -246,6 +257,34 @@ impl Attachments {
         }
     }
 
+    pub(crate) fn generate_renewal_id(&self) -> u64 {
+        generate_addition_id(self.clock.now().wall_s, None)
+    }
+
+    /// Makes an archived copy of `id` the unconfirmed addition `addition_id`, since an archive lacks it.
+    pub(crate) fn renew_addition(&self, id: AttachmentId, addition_id: u64) {
+        let Some(copy) = self.find_offer(id).filter(|copy| copy.is_archived) else { return };
+        if !self.is_addition_confirmed(AttachmentOffer { addition_id, ..copy }) {
+            self.update_flags(&mut self.index.lock(), id, |flags| {
+                flags.merge_archival(addition_id, false);
+                flags.is_forwarded = false;
+            });
+        }
+    }
+
+    /// Gives this device's own request for `offer` its length, which the status needs if no download starts.
+    pub(crate) fn record_offered_length(&self, AttachmentOffer { id, length, .. }: AttachmentOffer) {
+        let mut index = self.index.lock();
+        if let Some(request) = index.requests.get_mut(&id)
+            && request.hop_count == 0
+            && is_valid_length(length)
+            && request.offered_length.replace(length) != Some(length)
+            && !self.has_room(&index, length)
+        {
+            self.publish_requests(&index);
+        }
+    }
+
     /// An archived offer for each addition of a complete attachment that is known to be confirmed.
     pub(crate) fn list_confirmed_additions(&self) -> Vec<AttachmentOffer> {
         let index = self.index.lock();
@@ -361,6 +400,15 @@ impl Attachments {
             true => StoreError::Full.into(),
             false => StoreError::Io(format!("{}: {error}", self.directory.display())).into(),
         }
+    }
+
+    /// Whether evictions can make room for a requested attachment whose stored form has `length`.
+    fn has_room(&self, index: &Index, length: u32) -> bool {
+        let (needed_bytes, budget_bytes) =
+            (HEADER_LENGTH + u64::from(length), self.budget_bytes.unwrap_or(u64::MAX));
+        let excess_bytes = (index.used_bytes() + needed_bytes).saturating_sub(budget_bytes);
+        let excess_bytes = excess_bytes.max(self.count_missing_disk_bytes(needed_bytes));
+        index.select_evictions(excess_bytes, needed_bytes, true, budget_bytes).is_ok()
     }
 
     fn count_missing_disk_bytes(&self, needed_bytes: u64) -> u64 {

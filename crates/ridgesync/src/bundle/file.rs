@@ -76,7 +76,7 @@ pub(crate) fn read_bundle_file(
     let read_parts = || -> io::Result<_> {
         let mut reader = ContainerReader::new(input, &node.info().fleet, passphrase)?;
         let (body, mut signature) = (read_section(&mut reader)?, Vec::new());
-        let attachments = PendingAttachments::read(node.attachments(), &mut reader)?;
+        let attachments = PendingAttachments::read(node.attachments(), node.info().device, &mut reader)?;
         let digest = reader.compute_digest();
         reader.take(MAX_SIGNATURE_LENGTH).read_to_end(&mut signature)?;
         Ok((body, attachments, digest, signature))

@@ -18,6 +18,7 @@ impl Node {
         let BundleOptions { boards, all_boards, attachments, reply_to, skip_attachments, passphrase } =
             options;
         let reply_target = reply_to.as_deref().map(parse_reply_target).transpose()?;
+        let requester = reply_target.as_ref().map(|target| target.device);
         if passphrase.as_deref() == Some("") {
             return Err(Error::InvalidArgument("passphrase is empty: expected text, or none".into()));
         }
@@ -43,8 +44,9 @@ impl Node {
             }
         });
         let (body, contents) = export.await??;
-        let manifest =
-            self.use_attachments(move |store| Manifest::new(store, &attachments, !skip_attachments)).await?;
+        let manifest = self
+            .use_attachments(move |store| Manifest::new(store, &attachments, requester, !skip_attachments))
+            .await?;
         Ok(BundleFile {
             summary: summarize_bundle(contents, &manifest),
             node: self.clone(),
@@ -71,11 +73,12 @@ impl Node {
         self.writer().record_peer_name(signer.device, &signer.name);
         let (view, status) =
             (self.view(), self.read_store(|published| published.view.get_status(&published.reader)).await?);
+        let device = self.info().device;
         self.use_attachments(move |store| {
             let (outcome, contents) =
                 (import.describe_outcome(&view), summarize_bundle(import.contents, &attachments.manifest));
             let (new_attachment_count, refused_attachment_count, reply_attachments) =
-                attachments.store_attachments(store);
+                attachments.store_attachments(store, device, &signer);
             Ok(BundleReport {
                 device_name: signer.name,
                 is_archive: signer.is_archive,

@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::messages::AttachmentMessage;
 use super::store::{
-    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore,
-    MAX_REQUEST_HOP_COUNT, OfferScope,
+    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, OfferScope,
 };
 use super::{CarriedRequests, send_message};
 use crate::session::channel::{Channel, Inputs};
@@ -60,14 +59,8 @@ impl Sender {
     ) {
         self.has_new_requests |= !requests.is_empty();
         self.peer_requests.extend(requests.iter().map(|request| request.id));
-        let count_hop = |AttachmentRequest { id, hop_count }| match inputs.state.role().is_archive() {
-            true => (hop_count <= ARCHIVE_HOP_COUNT)
-                .then_some(AttachmentRequest { id, hop_count: ARCHIVE_HOP_COUNT }),
-            false => {
-                let relay_count = hop_count.checked_sub(ARCHIVE_HOP_COUNT).unwrap_or(hop_count);
-                (inputs.is_relaying() && relay_count < MAX_REQUEST_HOP_COUNT)
-                    .then(|| AttachmentRequest { id, hop_count: hop_count + 1 })
-            }
+        let count_hop = |request: AttachmentRequest| {
+            request.add_hop(inputs.state.role().is_archive(), inputs.is_relaying())
         };
         store.carry_requests(requests.into_iter().filter_map(count_hop).collect());
     }

@@ -52,6 +52,21 @@ impl AttachmentRequest {
     pub fn is_for_archive(self) -> bool {
         self.hop_count > ARCHIVE_HOP_COUNT
     }
+
+    /// The request as an archive states it to a tablet.
+    pub fn with_archive_hop_count(self) -> Self {
+        Self { hop_count: ARCHIVE_HOP_COUNT, ..self }
+    }
+
+    /// The request as its receiver carries it, or `None` if that does not.
+    pub fn add_hop(self, is_archive: bool, is_relaying: bool) -> Option<Self> {
+        if is_archive {
+            return (!self.is_for_archive()).then(|| self.with_archive_hop_count());
+        }
+        let relay_count = self.hop_count.checked_sub(ARCHIVE_HOP_COUNT).unwrap_or(self.hop_count);
+        (is_relaying && relay_count < MAX_REQUEST_HOP_COUNT)
+            .then(|| Self { hop_count: self.hop_count + 1, ..self })
+    }
 }
 
 /// The session that downloads an attachment. Only one does at a time.

@@ -27,7 +27,8 @@ pub(super) struct CustodyHeader {
 /// The source of an imported bundle, and what only a reply to that bundle needs.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReplyTarget {
-    pub(super) device: DeviceId,
+    /// The device that the reply is for.
+    pub device: DeviceId,
     /// The entries that `device` must keep, and that its bundle does not list as kept.
     pub(super) dots: DotSet,
 }
