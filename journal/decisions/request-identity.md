@@ -65,6 +65,5 @@ The requests of `ridgesync import` therefore keep consecutive ids. It finds its 
 
 ## Left
 
-- **The retry of a tablet that is then lost** counts twice until an archive has both commits. The commit "Let each holder compare the copies of a request" indexes the whole entries on a tablet's boards, and seed 530024 passes with it.
-  Four tests of meetings then fail in their set-up, since a crew mate no longer shows the retry that they need. They were not rewritten, so the next commit reverts it.
+- **The retry of a tablet that is then lost** counted twice until an archive had both commits. [Each holder now compares them](../bugs/0.7/retry-of-lost-tablet-counts-twice.md), unless it has one only trimmed or inside a snapshot.
 - **A file system that returns to a later snapshot,** and a moved directory in which a file is created. A record of the lineage outside the data directory would detect both where it is on another file system. [That was built later](../bugs/0.7/lineage-misjudges-moves.md), in memory.

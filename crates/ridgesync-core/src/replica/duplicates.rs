@@ -1,7 +1,7 @@
 //! Finds the copies of requests in the log, and issues the notices about them. `duplicates` explains the rule.
 //!
 //! [`Table::RequestEntries`] lists the whole entries of each request hash: those of all devices if this one keeps its whole log,
-//! and otherwise its own. It also keeps the dot of an entry that the log has lost, so a gap only delays a notice.
+//! and otherwise those of [`is_indexed`]. It also keeps the dot of an entry that the log has lost, so a gap only delays a notice.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,13 +15,16 @@ use crate::duplicates::{
 };
 use crate::entry::RequestHash;
 use crate::items::find_wall_s;
-use crate::state::{LogEvent, NoticeEvent};
+use crate::state::{LogEvent, NoticeEvent, State};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::types::serialization::serialize;
 use crate::{DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
 
 /// The most entries that one call reads to index them, or to find out whether one copy follows another.
 const MAX_SCANNED_COUNT: u32 = 1 << 14;
+
+/// The length of the result of [`create_request_key`].
+const REQUEST_KEY_LENGTH: usize = 10;
 
 /// The key under which the write-backs of all devices are listed.
 const WRITE_BACK_KEY: &[u8] = &[0];
@@ -38,15 +41,15 @@ pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> 
     let (mut groups, mut retries, mut has_correction) = (BTreeSet::new(), BTreeSet::new(), false);
     for entry in entries.iter().map(Entry::as_ref) {
         let device = entry.dot.writer.device();
-        let is_indexed = device == staging.state.device() || staging.state.keeps_whole_log();
-        for (dot, hash) in list_announced_requests(entry).into_iter().filter(|_| is_indexed) {
+        let reads_announcements = device == staging.state.device() || staging.state.keeps_whole_log();
+        for (dot, hash) in list_announced_requests(entry).into_iter().filter(|_| reads_announcements) {
             groups.extend(index_announced_request(staging, dot, hash, &mut retries)?);
         }
         let Some(hash) = entry.request_hash() else { continue };
         has_correction |= staging.state.get_copy_index().may_be_correction(hash);
         if hash == WRITE_BACK_HASH {
             index_entry(staging, WRITE_BACK_KEY, entry.dot, entry.is_whole())?;
-        } else if is_indexed {
+        } else if is_indexed(&staging.state, entry) {
             let others =
                 index_entry(staging, &create_request_key(device, hash), entry.dot, entry.is_whole())?;
             if !others.is_empty() {
@@ -58,6 +61,31 @@ pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> 
         groups.extend(staging.state.notices().all().keys().filter_map(Notice::get_copies).map(<[_]>::to_vec));
     }
     record_notices(staging, build_notices(staging, groups, retries)?).map(drop)
+}
+
+/// Whether this device looks for copies of `entry`. Its author may be lost and every archive out of reach, so a tablet does that
+/// also for the entries on its boards, and for those that no archive has.
+fn is_indexed(state: &State, entry: EntryRef<'_>) -> bool {
+    entry.dot.writer.device() == state.device()
+        || state.keeps_whole_log()
+        || !state.archived().contains(entry.dot)
+        || (entry.is_whole() && entry.slices().any(|(board, _)| state.active().contains(board)))
+}
+
+/// Removes from a tablet's index the requests of other devices of which the log has no whole entry left.
+pub fn remove_evicted_requests(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let (state, mut keys) = (&staging.state, Vec::new());
+    if state.keeps_whole_log() {
+        return Ok(());
+    }
+    let is_evicted = |dot: &Dot| dot.writer.device() != state.device() && !state.whole().contains(*dot);
+    staging.store.scan_table(Table::RequestEntries, &mut |key, value| {
+        let dots = postcard::from_bytes::<BTreeSet<Dot>>(value);
+        if key.len() == REQUEST_KEY_LENGTH && dots.is_ok_and(|dots| dots.iter().all(is_evicted)) {
+            keys.push(key.to_vec());
+        }
+    })?;
+    keys.iter().try_for_each(|key| staging.store.put_value(Table::RequestEntries, key, None))
 }
 
 /// Indexes some of the entries that an earlier release has stored. Returns whether there were any.

@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use super::duplicates::{find_duplicates, record_lineage};
+use super::duplicates::{find_duplicates, record_lineage, remove_evicted_requests};
 use super::names::learn_board_updates;
 use super::requests::index_requests;
 use super::staging::Staging;
@@ -60,6 +60,7 @@ pub fn finish_removal(staging: &mut Staging<impl Store>) -> Result<(), StoreErro
             Err(error) => return Err(error),
         }
     }
+    remove_evicted_requests(staging)?;
     staging.write_save_point()
 }
 

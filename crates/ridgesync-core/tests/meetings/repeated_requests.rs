@@ -849,6 +849,8 @@ fn a_deleted_item_returns_only_for_an_edit_that_follows_its_delete_and_a_retried
         commit_history(&mut fleet, &[(TABLET, &request), (MATE, &delete)]);
         restore_tablet(&mut fleet, &backup);
         let retry = commit_request(&mut fleet, TABLET, &request, "0");
+        // With the first commit in its log, the mate would exclude the retry at once.
+        fleet.compact(MATE);
         fleet.copy_entry(retry, TABLET, MATE);
         fleet.commit(if follows_delete { MATE } else { TABLET }, build_set(&fleet, "new", "done"));
         assert_eq!(find_outcome(&mut fleet, "new"), follows_delete.then(|| ('X', json!("done"))));

@@ -313,9 +313,7 @@ fn a_share_of_the_campaign_with_retries_passes() {
     }
 }
 
-/// An expected failure: journal/decisions/release-0.6.md#simulator.
 #[test]
-#[should_panic(expected = "counts a repeated request twice")]
 fn a_retry_of_a_lost_tablet_counts_once_although_no_archive_is_reachable() {
     let (seed, kind) = (530_024, TinyKind::Direct);
     let options =

@@ -10,12 +10,14 @@ use super::{
 use crate::compression::evict_slots;
 use crate::fleet::Fleet;
 
+const AUTHOR: usize = 3;
+
 /// The tablet and the mate have evicted an entry on X and Y. Returns a backup of the tablet.
 fn create_fleet_with_gaps() -> (Fleet, MemoryStore) {
     let (mut fleet, _) = create_fleet();
-    let author = fleet.add_device("XY");
+    assert_eq!(fleet.add_device("XY"), AUTHOR);
     fleet.meet_all();
-    fleet.add(author, "XY");
+    fleet.add(AUTHOR, "XY");
     fleet.meet_all();
     [TABLET, MATE].into_iter().for_each(|device| fleet.compact(device));
     let backup = fleet.replicas[TABLET].store().clone();
@@ -33,17 +35,19 @@ fn commit_move(fleet: &mut Fleet) -> Dot {
 /// Calls `interrupt` for each tablet while it shows the retry, and checks both once they have met.
 fn check_exclusion(interrupt: impl Fn(&mut Fleet, usize)) {
     let (mut fleet, backup) = create_fleet_with_gaps();
-    commit_move(&mut fleet);
-    fleet.run_meeting(TABLET, MATE, true);
+    let first = commit_move(&mut fleet);
+    fleet.run_meeting(TABLET, AUTHOR, true);
     let edit = json!([build_move(&fleet, 'Y', 'X')[0], build_set(&fleet, "t", "done")[0]]);
-    commit_request(&mut fleet, MATE, &edit, "edit");
-    fleet.run_meeting(MATE, ARCHIVE, true);
+    let edit = commit_request(&mut fleet, AUTHOR, &edit, "edit");
+    fleet.run_meeting(AUTHOR, ARCHIVE, true);
     restore_tablet(&mut fleet, &backup);
     let retry = commit_move(&mut fleet);
     let entries = read_entries(&fleet, TABLET, retry);
     deliver(&mut fleet, MATE, entries);
-    assert_eq!(fleet.get_count(MATE, 'X'), Some(3));
+    assert_eq!(fleet.get_count(MATE, 'X'), Some(2));
     [TABLET, MATE].into_iter().for_each(|device| interrupt(&mut fleet, device));
+    [first, edit].into_iter().for_each(|dot| fleet.copy_entry(dot, AUTHOR, MATE));
+    assert_eq!(fleet.hash_board(MATE, 'X'), fleet.hash_board(ARCHIVE, 'X'));
     (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, MATE, true));
     for (device, board) in [(TABLET, 'X'), (TABLET, 'Y'), (MATE, 'X'), (MATE, 'Y')] {
         assert_eq!(
