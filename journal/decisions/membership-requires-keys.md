@@ -13,5 +13,19 @@ Nothing was measured, and only the last option was built.
 
 The issuer still rotates for each device with a valid grant, whatever keys it has. So an omitted device can be withdrawn.
 
-What remains: a member that has a withdrawal but not yet its new grant writes under the old key, as it did before the withdrawal arrived.
-By reading, it also shows U+FFFD for a value from a member that has only another part of that rotation, until its grant arrives. No case shows either.
+## A withdrawal without its grant
+
+| option | result |
+|---|---|
+| Refuse writes until the grant arrives | Rejected on paper. It breaks Available after a cut meeting. |
+| Seal to a public key in the withdrawal | Rejected on paper. It protects earlier, but a mate that also lacks its grant could not read the value. |
+| **Send withdrawals after grants, and seal only under a key whose withdrawal is known** | [Chosen](../bugs/0.7/member-writes-under-withdrawn-key.md). The engine orders statements by their first byte. |
+
+## Forwarding a key
+
+This was first rejected, since each device would accept keys from any member. Two signed fields remove that: the digest of a rotation's key, and the public key in a grant.
+
+A member that has a later rotation, but lacks an earlier withdrawal, takes the withdrawn device for an omitted one, and the later key yields all earlier ones. So it forwards only when all of those rotations are complete.
+A withdrawal of over 200 devices has several statements, so the count now includes the withdrawn devices.
+
+Each of 1,000 members would issue its own notice. The ephemeral key therefore derives from the group's key and the recipient, which makes them one notice.

@@ -1,6 +1,6 @@
 """Expected: a member reads the group's values, also after a withdrawal from restored headquarters (OG3, OG6).
-Open: the rotation omits a member whose grant the restore has lost. That device hides the group's boards until its grant
-is repeated. The control syncs the restored archive first.
+The rotation omits a member whose grant the restore has lost. In the faulty build that device hides the group's boards
+until its grant is repeated. The control syncs the restored archive first.
 """
 
 import shutil

@@ -42,7 +42,8 @@ pub enum Notice {
         /// The highest index.
         last: DeviceId,
     },
-    /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes.
+    /// An order that only hosts interpret, of at most [`Notice::MAX_STATEMENT_LENGTH`] bytes. Those whose first byte is 0 travel
+    /// first, so a device that has another one also has all of those that were stored with it.
     Statement(Arc<[u8]>),
     /// The author of an entry that is listed among copies knows its `request_id`. Entries with different extensions are no copies of
     /// each other, although they have one request hash.
@@ -52,6 +53,8 @@ pub enum Notice {
         /// The part of the request's identity that releases before 0.7 did not store.
         extension: u64,
     },
+    /// Like a [`Notice::Statement`], but a report.
+    UnsignedStatement(Arc<[u8]>),
 }
 
 impl Notice {
@@ -100,7 +103,9 @@ impl Notice {
         match self {
             Self::Revocation { .. } => true,
             Self::RangeRevocation { first, last } => first <= last,
-            Self::Statement(content) => content.len() <= Self::MAX_STATEMENT_LENGTH,
+            Self::Statement(content) | Self::UnsignedStatement(content) => {
+                content.len() <= Self::MAX_STATEMENT_LENGTH
+            }
             Self::Duplicates { copies } => copies.iter().all(|copy| copy.get_dot().is_valid()),
             Self::ProvenRetry { dot } | Self::RequestExtension { dot, .. } => dot.is_valid(),
             Self::LostVersions(versions) => versions.is_valid(),

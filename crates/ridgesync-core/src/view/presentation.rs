@@ -3,6 +3,7 @@
 //! A presentation is no part of the state, so nothing that is stored or sent can depend on it.
 
 use std::fmt::Debug;
+use std::mem::discriminant;
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -50,7 +51,7 @@ pub struct Restriction {
     pub is_forbidden: bool,
 }
 
-/// The notices of the kind [`Notice::Statement`] in one state. Cloning is O(1).
+/// The notices of the kinds [`Notice::Statement`] and [`Notice::UnsignedStatement`] in one state. Cloning is O(1).
 #[derive(Clone, Debug, Default)]
 pub struct Statements(OrdMap<Notice, SignedNotice>);
 
@@ -59,10 +60,14 @@ impl Statements {
         Self(state.notices().all().clone())
     }
 
-    /// Ascending by content.
+    /// The signed ones and then the others, each ascending by content.
     pub fn iter(&self) -> impl Iterator<Item = &SignedNotice> {
-        let later = self.0.range(Notice::Statement(Arc::default())..).map(|(_, signed)| signed);
-        later.take_while(|signed| matches!(signed.notice, Notice::Statement(_)))
+        [Notice::Statement, Notice::UnsignedStatement].into_iter().flat_map(|create_notice| {
+            let lowest = create_notice(Arc::default());
+            let kind = discriminant(&lowest);
+            let later = self.0.range(lowest..).map(|(_, signed)| signed);
+            later.take_while(move |signed| discriminant(&signed.notice) == kind)
+        })
     }
 
     /// Whether there is none.

@@ -38,7 +38,12 @@ impl Node {
 
     /// The signed grants and withdrawals that have reached this device, for [`grant_access`](crate::grant_access).
     pub fn list_statements(&self) -> Vec<SignedNotice> {
-        self.get_stored_view().get_statements().iter().cloned().collect()
+        self.get_stored_view()
+            .get_statements()
+            .iter()
+            .filter(|signed| signed.notice.is_order())
+            .cloned()
+            .collect()
     }
 }
 

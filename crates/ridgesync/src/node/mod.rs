@@ -121,7 +121,8 @@ impl Node {
             secret: derive_secret(&identity.seed),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
-        let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
+        let writer =
+            Writer::start(lock, replica_config, access.clone(), clock.clone(), shutdown.clone()).await?;
         let (publisher, unsaved_revocations) = (writer.publisher.clone(), writer.unsaved_revocations.clone());
         let is_revoked = Box::new(move |device| {
             publisher.get_state().view.is_revoked(device) || unsaved_revocations.contains(device)

@@ -90,7 +90,7 @@ impl fmt::Display for GroupId {
 }
 
 impl GroupCipher {
-    /// `latest_ids` are those of `keys` that no other has replaced, ascending.
+    /// `latest_ids` are those of `keys` under which it seals, ascending.
     pub fn new(group: GroupId, keys: BTreeMap<KeyId, GroupKey>, latest_ids: &[KeyId]) -> Self {
         let latest_ids = encode_ids(latest_ids);
         let mut cipher = Self { group, keys, latest_ids, value_keys: BTreeMap::new() };

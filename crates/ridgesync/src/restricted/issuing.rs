@@ -23,7 +23,8 @@ const FILE_NAME: &str = "statements.json";
 pub const MAX_GROUP_MEMBER_COUNT: usize = 1000;
 
 /// Statements stay below 1 kB, so that a short meeting passes on some of a rotation.
-const KEYS_PER_STATEMENT: usize = 10;
+const KEYS_PER_GRANT: usize = 7;
+const KEYS_PER_RENEWAL: usize = 10;
 const DEVICES_PER_STATEMENT: usize = 200;
 
 /// Gives `devices` the key of `group`, which the first grant creates. `known` are the statements of a running node, from
@@ -177,9 +178,10 @@ impl StatementFile {
             self.added.push(Statement::Withdrawal {
                 group: group.to_owned(),
                 key_id,
+                key_digest: derive_key(key_id).compute_digest(),
                 replaced: replaced.clone(),
                 devices: devices.to_vec(),
-                renewal_count: kept.len(),
+                device_count: withdrawn.len() + kept.len(),
             });
         }
         self.add_grants(group, key_id, true, kept)
@@ -200,22 +202,24 @@ impl StatementFile {
             }
             let public_key =
                 record.and_then(|record| hex::decode(record.public_key.as_ref()?).ok()?.try_into().ok());
-            let wrapped = public_key.and_then(|public_key| key.wrap_for(public_key, group, key_id)).ok_or_else(|| {
+            let wrapped = public_key.and_then(|public_key| Some((key.wrap_for(public_key, group, key_id)?, public_key))).ok_or_else(|| {
                 Error::InvalidArgument(format!(
                     "the register lacks the key of device {}, since a delegate or an earlier release has enrolled it; run \
                      `ridgesync enrollment certificate` on it, and give the output to `ridgesync enrollment register`",
                     device.0
                 ))
             })?;
-            Ok((device, wrapped))
+            Ok(((device, wrapped.0), wrapped.1))
         };
-        for keys in devices.into_iter().map(wrap_key).collect::<Result<Vec<_>>>()?.chunks(KEYS_PER_STATEMENT)
-        {
+        let max_count = if is_renewal { KEYS_PER_RENEWAL } else { KEYS_PER_GRANT };
+        for chunk in devices.into_iter().map(wrap_key).collect::<Result<Vec<_>>>()?.chunks(max_count) {
+            let (keys, public_keys) = chunk.iter().cloned().unzip();
             self.added.push(Statement::Grant {
                 group: group.to_owned(),
                 key_id,
                 is_renewal,
-                keys: keys.to_vec(),
+                keys,
+                public_keys: if is_renewal { Vec::new() } else { public_keys },
             });
         }
         Ok(())

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 
 use ridgesync_core::items::{BoardState, ValueRef};
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardId, Delivery, DeviceId, Replica, SignedNotice, Statements, StoredBoard, Time};
+use ridgesync_core::{
+    BoardId, Delivery, DeviceId, Notice, Replica, SignedNotice, Statements, StoredBoard, Time,
+};
 
+use super::BoardAccess;
 use super::cipher::{GroupCipher, GroupId};
-use super::statement::{GroupState, Statement, collect_groups, hash_grants};
+use super::statement::{GroupState, collect_groups, hash_grants};
 use crate::DiskStore;
 
 /// What one set of statements gives one device.
@@ -34,11 +37,12 @@ impl Keyring {
         for (name, state) in collect_groups(statements.iter()) {
             let group = GroupId::new(&name);
             if state.is_member(device) {
-                let keys = state.collect_keys(device, |id, wrapped| wrapped.unwrap_with(seed, &name, id));
-                let latest_ids = state.select_latest_keys(&keys.keys().copied().collect());
-                match keys.is_empty() {
-                    true => tracing::warn!(group = name, "the grant is for another key than this device's"),
-                    false => drop(keyring.ciphers.insert(group, GroupCipher::new(group, keys, &latest_ids))),
+                match state.collect_keys(&name, device, seed) {
+                    None => tracing::warn!(group = name, "the grant is for another key than this device's"),
+                    Some(keys) => {
+                        let sealing_ids = state.select_sealing_keys(keys.keys().copied());
+                        keyring.ciphers.insert(group, GroupCipher::new(group, keys, &sealing_ids));
+                    }
                 }
             }
             keyring.names.insert(group, name.clone());
@@ -86,19 +90,29 @@ impl BoardKind {
     }
 }
 
-/// Ingests `notices`, and stages a change for the active boards that `device` thereby gains or loses.
+/// Ingests `notices`, and the keys that this device then forwards. Stages a change for the active boards that it gains or loses.
 pub(crate) fn ingest_notices(
     replica: &mut Replica<DiskStore>,
     notices: Vec<SignedNotice>,
-    device: DeviceId,
+    BoardAccess { device, seed, .. }: &BoardAccess,
     now: Time,
 ) -> Result<(), StoreError> {
-    let is_named =
-        notices.iter().filter_map(Statement::parse).any(|statement| statement.may_concern_device(device));
-    let earlier = is_named.then(|| list_granted_groups(replica, device));
+    let read_groups = |replica: &Replica<DiskStore>| collect_groups(replica.get_staged_statements().iter());
+    let is_statement =
+        |signed: &SignedNotice| matches!(signed.notice, Notice::Statement(_) | Notice::UnsignedStatement(_));
+    let earlier =
+        notices.iter().any(is_statement).then(|| list_granted_groups(&read_groups(replica), *device));
     replica.ingest(Delivery::Notices(notices), now)?;
     let Some(earlier) = earlier else { return Ok(()) };
-    let (later, view) = (list_granted_groups(replica, device), replica.create_staged_view());
+    let (groups, view) = (read_groups(replica), replica.create_staged_view());
+    let forwarded = groups.iter().flat_map(|(name, state)| {
+        state.forward_keys(name, (*device, seed), |device| view.is_revoked(device))
+    });
+    let forwarded = Vec::from_iter(forwarded.map(|notice| SignedNotice { notice, signature: Vec::new() }));
+    if !forwarded.is_empty() {
+        replica.ingest(Delivery::Notices(forwarded), now)?;
+    }
+    let later = list_granted_groups(&groups, *device);
     let list_boards = |included: &[GroupId], excluded: &[GroupId]| {
         let is_selected = |board: &BoardId| {
             matches!(BoardKind::new(view.get_stored_board(*board)),
@@ -115,8 +129,7 @@ pub(crate) fn compute_grant_hash(statements: &Statements, device: DeviceId) -> u
     hash_grants(&collect_groups(statements.iter()), device)
 }
 
-fn list_granted_groups(replica: &Replica<DiskStore>, device: DeviceId) -> Vec<GroupId> {
-    let groups = collect_groups(replica.get_staged_statements().iter());
+fn list_granted_groups(groups: &BTreeMap<String, GroupState>, device: DeviceId) -> Vec<GroupId> {
     groups.iter().filter(|(_, state)| state.is_member(device)).map(|(name, _)| GroupId::new(name)).collect()
 }
 

@@ -3,10 +3,13 @@
 //! Each key is derived from the authority's and from its id, so the fleet directory stores no further secret. A rotation
 //! publishes the keys that it replaces under the new one, so the latest keys open all earlier values.
 
+use std::convert::Infallible;
+
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use hpke::aead::ChaCha20Poly1305;
 use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256 as Kem;
+use hpke::rand_core::{TryCryptoRng, TryRng, utils};
 use hpke::{Deserializable, OpModeR, OpModeS, Serializable};
 use ring::digest::{SHA512, digest};
 use ring::hmac;
@@ -17,6 +20,12 @@ pub(super) type KeyId = u32;
 
 /// The key before any rotation.
 pub(super) const FIRST_KEY_ID: KeyId = 0;
+
+/// The Ed25519 key in a device's certificate.
+pub(super) type PublicKey = [u8; 32];
+
+/// Identifies a [`GroupKey`], and reveals nothing of it.
+pub(super) type KeyDigest = [u8; 16];
 
 /// One secret of one group.
 #[derive(Clone, PartialEq)]
@@ -35,6 +44,9 @@ pub(super) struct ReplacedKey {
     pub id: KeyId,
     ciphertext: [u8; 32],
 }
+
+/// The pseudorandom bytes that follow from a secret.
+struct DerivedRandom(GroupKey);
 
 impl GroupKey {
     pub fn derive(authority_seed: &[u8; 32], group: &str, id: KeyId) -> Self {
@@ -66,19 +78,27 @@ impl GroupKey {
         tag.as_ref().try_into().expect("SHA-256 has 32 bytes")
     }
 
-    /// Returns `None` unless `public_key` is a valid Ed25519 key.
-    pub fn wrap_for(&self, public_key: [u8; 32], group: &str, id: KeyId) -> Option<WrappedKey> {
+    pub fn compute_digest(&self) -> KeyDigest {
+        *self.derive_secret("digest").first_chunk().expect("a secret has 32 bytes")
+    }
+
+    /// Returns `None` unless `public_key` is a valid Ed25519 key. The result is equal on all devices that have this key, so
+    /// their statements coincide.
+    pub fn wrap_for(&self, public_key: PublicKey, group: &str, id: KeyId) -> Option<WrappedKey> {
         let point = CompressedEdwardsY(public_key).decompress()?.to_montgomery();
         let recipient = Deserializable::from_bytes(point.as_bytes()).ok()?;
         let info = encode_info(group, id);
-        let (encapsulated_key, ciphertext) = hpke::single_shot_seal::<ChaCha20Poly1305, HkdfSha256, Kem>(
-            &OpModeS::Base,
-            &recipient,
-            &info,
-            &self.0,
-            &[],
-        )
-        .ok()?;
+        let random = Self(self.derive_secret(&format!("encapsulation {}", hex::encode(public_key))));
+        let (encapsulated_key, ciphertext) =
+            hpke::single_shot_seal_with_rng::<ChaCha20Poly1305, HkdfSha256, Kem>(
+                &OpModeS::Base,
+                &recipient,
+                &info,
+                &self.0,
+                &[],
+                &mut DerivedRandom(random),
+            )
+            .ok()?;
         Some(WrappedKey { encapsulated_key: encapsulated_key.to_bytes().into(), ciphertext })
     }
 }
@@ -98,6 +118,28 @@ impl WrappedKey {
         Some(GroupKey(key.ok()?.try_into().ok()?))
     }
 }
+
+impl TryRng for DerivedRandom {
+    type Error = Infallible;
+
+    fn try_next_u32(&mut self) -> Result<u32, Infallible> {
+        utils::next_word_via_fill(self)
+    }
+
+    fn try_next_u64(&mut self) -> Result<u64, Infallible> {
+        utils::next_word_via_fill(self)
+    }
+
+    fn try_fill_bytes(&mut self, bytes: &mut [u8]) -> Result<(), Infallible> {
+        for chunk in bytes.chunks_mut(32) {
+            chunk.copy_from_slice(&self.0.derive_secret("output")[..chunk.len()]);
+            self.0 = GroupKey(self.0.derive_secret("successor"));
+        }
+        Ok(())
+    }
+}
+
+impl TryCryptoRng for DerivedRandom {}
 
 fn encode_info(group: &str, id: KeyId) -> Vec<u8> {
     format!("ridgesync grant 1\0{group}\0{id}").into_bytes()

@@ -1,29 +1,50 @@
 //! The authority's statements on access groups, and the membership that a set of them gives.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::keys::{FIRST_KEY_ID, GroupKey, KeyId, ReplacedKey, WrappedKey};
+use super::keys::{FIRST_KEY_ID, GroupKey, KeyDigest, KeyId, PublicKey, ReplacedKey, WrappedKey};
 use crate::{Error, Result};
 
 /// The content of a [`Notice::Statement`]. A device ignores one that it cannot decode.
+///
+/// The first byte of a grant is 0, so a withdrawal reaches a device after the grants of its rotation.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Statement {
     /// Gives each of `keys`' devices the key `key_id`, and so all that it has replaced. `is_renewal` is true if the
-    /// rotation to that key has issued it.
-    Grant { group: String, key_id: KeyId, is_renewal: bool, keys: Vec<(DeviceId, WrappedKey)> },
+    /// rotation to that key has issued it. Otherwise `public_keys` has the key of each device.
+    Grant {
+        group: String,
+        key_id: KeyId,
+        is_renewal: bool,
+        keys: Vec<(DeviceId, WrappedKey)>,
+        public_keys: Vec<PublicKey>,
+    },
     /// Replaces keys by `key_id`. Each of `devices` is no member until a grant gives it that key. The rotation
-    /// renews the grants of `renewal_count` devices.
+    /// withdraws or renews the grants of `device_count` devices.
     Withdrawal {
         group: String,
         key_id: KeyId,
+        key_digest: KeyDigest,
         replaced: Vec<ReplacedKey>,
         devices: Vec<DeviceId>,
-        renewal_count: usize,
+        device_count: usize,
     },
+}
+
+/// The content of a [`Notice::UnsignedStatement`]: a member passes the key of a rotation to a `device` whose grant the issuer
+/// lacked. It makes no grant valid, and `device` accepts only the key whose digest the authority has signed.
+#[derive(Debug, Serialize, Deserialize)]
+struct ForwardedKey {
+    group: String,
+    key_id: KeyId,
+    device: DeviceId,
+    key: WrappedKey,
 }
 
 /// An access group, as far as its statements have reached this device.
@@ -57,33 +78,25 @@ pub(super) struct GroupState {
     withdrawals: BTreeMap<DeviceId, BTreeSet<KeyId>>,
     /// The keys that the key of each rotation replaces.
     rotations: BTreeMap<KeyId, Vec<ReplacedKey>>,
-    /// The `renewal_count` of each rotation.
-    issued_renewal_counts: BTreeMap<KeyId, usize>,
-    /// The number of devices in the known renewals of each rotation.
-    known_renewal_counts: BTreeMap<KeyId, usize>,
+    key_digests: BTreeMap<KeyId, KeyDigest>,
+    /// The `device_count` of each rotation.
+    issued_device_counts: BTreeMap<KeyId, usize>,
+    /// The number of devices in the known withdrawals and renewals of each rotation.
+    known_device_counts: BTreeMap<KeyId, usize>,
+    public_keys: BTreeMap<DeviceId, PublicKey>,
+    forwarded_keys: BTreeMap<DeviceId, Vec<(KeyId, WrappedKey)>>,
 }
 
 impl Statement {
     pub fn to_notice(&self) -> Notice {
-        Notice::Statement(postcard::to_stdvec(self).expect("every field has a known length").into())
+        Notice::Statement(encode_content(self))
     }
 
-    pub fn parse(signed: &SignedNotice) -> Option<Self> {
+    fn parse(signed: &SignedNotice) -> Option<Self> {
         if let Notice::Statement(content) = &signed.notice {
             postcard::from_bytes(content).ok()
         } else {
             None
-        }
-    }
-
-    pub fn may_concern_device(&self, device: DeviceId) -> bool {
-        match self {
-            // A renewal can complete a rotation that omits `device`.
-            Self::Grant { is_renewal, keys, .. } => {
-                *is_renewal || keys.iter().any(|(member, _)| *member == device)
-            }
-            // The keys that it replaces can include one that withdrew `device`.
-            Self::Withdrawal { .. } => true,
         }
     }
 }
@@ -98,17 +111,20 @@ impl GroupState {
             && self.rotations.keys().all(|&id| ids.contains(&id) || !self.is_rotation_complete(id))
     }
 
-    /// Whether the withdrawal and all renewals of the rotation `id` are known.
+    /// Whether all withdrawals and renewals of the rotation `id` are known.
     fn is_rotation_complete(&self, id: KeyId) -> bool {
-        let known_count = self.known_renewal_counts.get(&id).copied().unwrap_or(0);
-        self.issued_renewal_counts.get(&id).is_some_and(|&issued_count| known_count >= issued_count)
+        let known_count = self.known_device_counts.get(&id).copied().unwrap_or(0);
+        self.issued_device_counts.get(&id).is_some_and(|&issued_count| known_count >= issued_count)
     }
 
-    /// Whether `device` has a grant, and has been given the key of each of its withdrawals. A rotation that was issued
+    /// Whether `device` has a grant, and the authority has given it the key of each of its withdrawals. A rotation that was issued
     /// without knowledge of a withdrawal does not replace that key, so it cannot undo the withdrawal.
     fn has_valid_grant(&self, device: DeviceId) -> bool {
         self.has_had_grant(device)
-            && self.withdrawals.get(&device).is_none_or(|ids| ids.is_subset(&self.collect_key_ids(device)))
+            && self
+                .withdrawals
+                .get(&device)
+                .is_none_or(|ids| ids.is_subset(&self.add_replaced_ids(self.list_granted_ids(device))))
     }
 
     pub fn has_had_grant(&self, device: DeviceId) -> bool {
@@ -139,27 +155,83 @@ impl GroupState {
     }
 
     /// Those of `ids` that no other of them replaces directly, ascending.
-    pub fn select_latest_keys(&self, ids: &BTreeSet<KeyId>) -> Vec<KeyId> {
+    fn select_latest_keys(&self, ids: &BTreeSet<KeyId>) -> Vec<KeyId> {
         let replaced = ids.iter().flat_map(|&id| self.list_replaced_keys(id)).map(|replaced| replaced.id);
         ids.difference(&replaced.collect()).copied().collect()
     }
 
-    /// The keys of the grants of `device` that `unwrap_key` opens, and all that those have replaced.
+    /// The keys under which a device with the keys `ids` seals. A key counts once its withdrawal is known, since all grants of
+    /// its rotation then precede the values.
+    pub fn select_sealing_keys(&self, ids: impl Iterator<Item = KeyId>) -> Vec<KeyId> {
+        self.select_latest_keys(&ids.filter(|&id| id == FIRST_KEY_ID || self.has_rotation(id)).collect())
+    }
+
+    /// The keys of the member `device`, whose Ed25519 key has `seed`. Returns `None` if it cannot decrypt one of them.
     pub fn collect_keys(
         &self,
+        group: &str,
         device: DeviceId,
-        unwrap_key: impl Fn(KeyId, &WrappedKey) -> Option<GroupKey>,
-    ) -> BTreeMap<KeyId, GroupKey> {
-        let Some(grants) = self.grants.get(&device) else { return BTreeMap::new() };
+        seed: &[u8; 32],
+    ) -> Option<BTreeMap<KeyId, GroupKey>> {
+        let unwrap_key = |id: KeyId| match self.grants.get(&device)?.get(&id) {
+            Some(wrapped) => wrapped.unwrap_with(seed, group, id),
+            None => (self.list_forwarded_keys(device))
+                .filter_map(|(_, wrapped)| wrapped.unwrap_with(seed, group, id))
+                .find(|key| self.key_digests.get(&id) == Some(&key.compute_digest())),
+        };
         let latest = self.select_latest_keys(&self.collect_key_ids(device));
-        let unwrapped = latest.into_iter().filter_map(|id| Some((id, unwrap_key(id, grants.get(&id)?)?)));
-        self.add_replaced_keys(unwrapped.collect(), GroupKey::decrypt_replaced_key)
+        let unwrapped = latest.into_iter().map(|id| Some((id, unwrap_key(id)?))).collect::<Option<_>>()?;
+        Some(self.add_replaced_keys(unwrapped, GroupKey::decrypt_replaced_key))
+    }
+
+    /// The notices by which the member `device` passes the latest keys to the grantees that their rotations have omitted.
+    ///
+    /// A key yields all that it has replaced, so it is passed on only once every withdrawal of those rotations is known.
+    pub fn forward_keys(
+        &self,
+        group: &str,
+        (device, seed): (DeviceId, &[u8; 32]),
+        is_revoked: impl Fn(DeviceId) -> bool,
+    ) -> Vec<Notice> {
+        let mut ids = self.list_latest_rotations();
+        ids.retain(|&id| {
+            let yielded = self.add_replaced_ids([id]);
+            yielded.into_iter().all(|id| id == FIRST_KEY_ID || self.is_rotation_complete(id))
+        });
+        if ids.is_empty() || !self.is_member(device) {
+            return Vec::new();
+        }
+        let keys = LazyCell::new(|| self.collect_keys(group, device, seed).unwrap_or_default());
+        let create_notice = |grantee: DeviceId, key_id: KeyId| {
+            let key = keys.get(&key_id)?.wrap_for(*self.public_keys.get(&grantee)?, group, key_id)?;
+            let forwarded = ForwardedKey { group: group.to_owned(), key_id, device: grantee, key };
+            Some(Notice::UnsignedStatement(encode_content(&forwarded)))
+        };
+        let mut notices = Vec::new();
+        for grantee in self.list_grantees().into_iter().filter(|&grantee| !is_revoked(grantee)) {
+            let missing = ids.iter().filter(|&&id| !self.has_key_grant(grantee, id));
+            notices.extend(missing.filter_map(|&id| create_notice(grantee, id)));
+        }
+        notices
     }
 
     /// The keys that `device` can decrypt.
     fn collect_key_ids(&self, device: DeviceId) -> BTreeSet<KeyId> {
-        let granted = self.grants.get(&device).into_iter().flat_map(BTreeMap::keys).map(|&id| (id, ()));
-        self.add_replaced_keys(granted.collect(), |(), _| ()).into_keys().collect()
+        let forwarded = self.list_forwarded_keys(device).map(|(id, _)| *id);
+        self.add_replaced_ids(self.list_granted_ids(device).chain(forwarded))
+    }
+
+    fn list_granted_ids(&self, device: DeviceId) -> impl Iterator<Item = KeyId> {
+        self.grants.get(&device).into_iter().flat_map(BTreeMap::keys).copied()
+    }
+
+    /// Those that `device` can check against a digest.
+    fn list_forwarded_keys(&self, device: DeviceId) -> impl Iterator<Item = &(KeyId, WrappedKey)> {
+        self.forwarded_keys.get(&device).into_iter().flatten().filter(|(id, _)| self.has_rotation(*id))
+    }
+
+    fn add_replaced_ids(&self, ids: impl IntoIterator<Item = KeyId>) -> BTreeSet<KeyId> {
+        self.add_replaced_keys(ids.into_iter().map(|id| (id, ())).collect(), |(), _| ()).into_keys().collect()
     }
 
     /// `pending`, and each key that one of them has replaced, also indirectly.
@@ -202,26 +274,40 @@ impl SignedStatement {
     }
 }
 
-/// By name.
+fn encode_content(content: &impl Serialize) -> Arc<[u8]> {
+    postcard::to_stdvec(content).expect("every field has a known length").into()
+}
+
+/// By name. The signed `statements` must precede the others.
 pub(super) fn collect_groups<'a>(
     statements: impl IntoIterator<Item = &'a SignedNotice>,
 ) -> BTreeMap<String, GroupState> {
     let mut groups = BTreeMap::<_, GroupState>::new();
-    for statement in statements.into_iter().filter_map(Statement::parse) {
+    for signed in statements {
+        if let Notice::UnsignedStatement(content) = &signed.notice
+            && let Ok(ForwardedKey { group, key_id, device, key }) = postcard::from_bytes(content)
+            && let Some(state) = groups.get_mut(&group)
+        {
+            state.forwarded_keys.entry(device).or_default().push((key_id, key));
+        }
+        let Some(statement) = Statement::parse(signed) else { continue };
         match statement {
-            Statement::Grant { group, key_id, is_renewal, keys } => {
+            Statement::Grant { group, key_id, is_renewal, keys, public_keys } => {
                 let state = groups.entry(group).or_default();
                 if is_renewal {
-                    *state.known_renewal_counts.entry(key_id).or_default() += keys.len();
+                    *state.known_device_counts.entry(key_id).or_default() += keys.len();
                 }
+                state.public_keys.extend(keys.iter().map(|(device, _)| *device).zip(public_keys));
                 for (device, key) in keys {
                     state.grants.entry(device).or_default().insert(key_id, key);
                 }
             }
-            Statement::Withdrawal { group, key_id, replaced, devices, renewal_count } => {
+            Statement::Withdrawal { group, key_id, key_digest, replaced, devices, device_count } => {
                 let state = groups.entry(group).or_default();
                 state.rotations.insert(key_id, replaced);
-                state.issued_renewal_counts.insert(key_id, renewal_count);
+                state.key_digests.insert(key_id, key_digest);
+                state.issued_device_counts.insert(key_id, device_count);
+                *state.known_device_counts.entry(key_id).or_default() += devices.len();
                 for device in devices {
                     state.withdrawals.entry(device).or_default().insert(key_id);
                 }

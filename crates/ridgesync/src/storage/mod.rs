@@ -39,6 +39,7 @@ use crate::Result;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::identity::Identity;
+use crate::restricted::{BoardAccess, ingest_notices};
 
 /// A replica on its data directory. It owns durability: a view is published only after the store has synced it, and a
 /// commit is confirmed only once a second file has it.
@@ -46,6 +47,7 @@ pub(crate) struct Storage {
     /// `None` only while the store is rebuilt, or after that has failed.
     replica: Option<Replica<DiskStore>>,
     config: ReplicaConfig,
+    access: Arc<BoardAccess>,
     lock: DirectoryLock,
     clock: Arc<Clock>,
     publisher: Arc<Publisher>,
@@ -82,7 +84,12 @@ impl StorageCounts {
 
 impl Storage {
     /// Recovers from any damage that prevents the start, and publishes the first view.
-    pub(crate) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
+    pub(crate) fn open(
+        lock: DirectoryLock,
+        config: ReplicaConfig,
+        access: Arc<BoardAccess>,
+        clock: Arc<Clock>,
+    ) -> Result<Self> {
         let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
         if config.is_archive {
             replica.store().use_archive_caches();
@@ -105,6 +112,7 @@ impl Storage {
             loss_marker: LossMarker::open(&replica),
             replica: Some(replica),
             config,
+            access,
             lock,
             clock,
             counts: Arc::new(counts),
@@ -172,14 +180,15 @@ impl Storage {
         if let Delivery::Archived(cut) = &delivery {
             self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
         }
-        let (now, device) = (self.clock.now(), self.config.device);
+        let now = self.clock.now();
         match delivery {
             Delivery::Notices(notices) => {
                 if self.is_full() {
                     self.unsaved_notices
                         .extend(notices.iter().map(|signed| (signed.notice.clone(), signed.clone())));
                 }
-                crate::restricted::ingest_notices(self.replica(), notices, device, now)
+                let access = self.access.clone();
+                ingest_notices(self.replica(), notices, &access, now)
             }
             delivery => self.replica().ingest(delivery, now),
         }

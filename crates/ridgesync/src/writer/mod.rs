@@ -17,6 +17,7 @@ pub(crate) use self::request::WriteContext;
 use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
 use crate::changes::Publisher;
 use crate::clock::Clock;
+use crate::restricted::BoardAccess;
 use crate::storage::{DirectoryLock, Storage, StorageCounts, UnsavedRevocations};
 use crate::{Error, Result};
 
@@ -35,6 +36,7 @@ impl Writer {
     pub(crate) async fn start(
         lock: DirectoryLock,
         config: ReplicaConfig,
+        access: Arc<BoardAccess>,
         clock: Arc<Clock>,
         shutdown: CancellationToken,
     ) -> Result<Self> {
@@ -44,7 +46,7 @@ impl Writer {
         let (exit_sender, exit_receiver) = oneshot::channel();
         let run_thread = move || {
             let _shutdown_guard = shutdown.drop_guard();
-            match Storage::open(lock, config, clock.clone()) {
+            match Storage::open(lock, config, access, clock.clone()) {
                 Ok(mut storage) => {
                     for violation in storage.replica().list_invariant_violations() {
                         tracing::error!(violation, "the stored state breaks an invariant");

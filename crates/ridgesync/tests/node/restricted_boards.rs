@@ -256,3 +256,73 @@ async fn a_member_keeps_its_boards_in_each_order_of_the_statements_of_a_rotation
         }
     }
 }
+
+fn read_notes(node: &Node) -> Vec<Value> {
+    read_items(node).into_iter().map(|(.., fields)| fields["note"].clone()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_forward_one_key_to_an_omitted_device_and_none_to_a_withdrawn_one() {
+    let fleet = Fleet::new();
+    let ([first, second], boards) = start_members(&fleet, 1).await;
+    let (omitted, withdrawn) = (fleet.start("omitted").await, fleet.start("withdrawn").await);
+    let (directory, copy) = (fleet.get_path("fleet"), fleet.get_path("copy"));
+    let grants = grant_access(&directory, "medical", &[withdrawn.info().device], &[]).unwrap();
+    copy_directory(&directory, &copy);
+    let lost_grants = grant_access(&directory, "medical", &[omitted.info().device], &[]).unwrap();
+    let rotation = withdraw_access(&copy, "medical", &[withdrawn.info().device], &grants).unwrap();
+    for member in [&first, &second] {
+        member.submit_notices([&lost_grants[..], &rotation].concat()).await.unwrap();
+    }
+    first.commit(vec![build_create(boards[0], "patient".into(), "secret".into())], None).await.unwrap();
+    sync_nodes(&second, &first).await;
+    for node in [&omitted, &withdrawn] {
+        node.change_replica_set(boards.clone(), Vec::new()).await.unwrap();
+        sync_nodes(node, &second).await;
+    }
+    assert_eq!(read_notes(&omitted), ["secret".into()]);
+    assert_eq!(read_notes(&withdrawn), []);
+    assert_eq!(second.view().get_statements().iter().count(), second.list_statements().len() + 1);
+}
+
+/// The later key yields the earlier one, from which the device is withdrawn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_forwards_no_key_while_it_lacks_an_earlier_withdrawal() {
+    let fleet = Fleet::new();
+    let ([first, second], _) = start_members(&fleet, 1).await;
+    let (third, directory) = (fleet.start("third").await, fleet.get_path("fleet"));
+    let mut known = grant_access(&directory, "medical", &[third.info().device], &[]).unwrap();
+    first.submit_notices(known.clone()).await.unwrap();
+    let earlier = withdraw_access(&directory, "medical", &[second.info().device], &known).unwrap();
+    known.extend(earlier.clone());
+    let later = withdraw_access(&directory, "medical", &[third.info().device], &known).unwrap();
+    for statements in [later, earlier] {
+        first.submit_notices(statements).await.unwrap();
+        assert_eq!(first.view().get_statements().iter().count(), first.list_statements().len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_seals_under_no_key_whose_other_grants_it_may_lack() {
+    let fleet = Fleet::new();
+    let ([first, second], boards) = start_members(&fleet, 1).await;
+    let directory = fleet.get_path("fleet");
+    // The renewals of the two members are in different statements.
+    let build_enrollment =
+        |name: String| Enrollment { data_directory: fleet.get_path(&name), name, is_archive: false };
+    let enrollments = Vec::from_iter((0..12).map(|index| build_enrollment(format!("member-{index}"))));
+    let mut devices = enroll_devices(&directory, &enrollments).unwrap();
+    let last = fleet.start("last").await;
+    devices.push(last.info().device);
+    let known = grant_access(&directory, "medical", &devices, &[]).unwrap();
+    first.submit_notices(known.clone()).await.unwrap();
+    let rotation = withdraw_access(&directory, "medical", &[second.info().device], &known).unwrap();
+    assert_eq!(rotation.len(), 3);
+    last.change_replica_set(boards.clone(), Vec::new()).await.unwrap();
+    // The longest renewal has the ten lowest devices.
+    let renewal = rotation.into_iter().max_by_key(|signed| signed.notice.to_bytes().len()).unwrap();
+    first.submit_notices(vec![renewal]).await.unwrap();
+    first.commit(vec![build_create(boards[0], "patient".into(), "secret".into())], None).await.unwrap();
+    sync_nodes(&last, &first).await;
+    assert_eq!(read_notes(&last), ["secret".into()]);
+}

@@ -13,7 +13,7 @@ use crate::{Notice, SignedNotice};
 
 /// A key is a priority class, followed by this many bits of a hash.
 const HASH_BIT_COUNT: u8 = 60;
-const CLASS_COUNT: u64 = 4;
+const CLASS_COUNT: u64 = 5;
 
 /// A range is split into two to the power of this many buckets.
 const BUCKET_BIT_COUNT: u8 = 4;
@@ -204,9 +204,10 @@ impl NoticeRanges {
 pub(super) fn compute_key(notice: &Notice) -> u64 {
     let class: u64 = match notice {
         _ if notice.get_revoked_devices().is_some() => 0,
-        _ if notice.is_order() => 1,
-        Notice::ProvenRetry { .. } => 2,
-        _ => 3,
+        Notice::Statement(content) if content.first() != Some(&0) => 2,
+        Notice::WriteOff { .. } | Notice::Statement(_) | Notice::UnsignedStatement(_) => 1,
+        Notice::ProvenRetry { .. } => 3,
+        _ => 4,
     };
     class << HASH_BIT_COUNT | compute_hash(notice) >> (u64::BITS - u32::from(HASH_BIT_COUNT))
 }
