@@ -24,7 +24,25 @@ Each full segment has a file with its dots, so a start reads nothing, and the fi
 - One more sync for a commit that follows newly received or newly archived entries. In one run of a development build on a busy machine, a commit took 71 ms with 10,000 entries missing, 20 and 39 ms with none,
   and 123 ms as the first after a kill. The copy of a larger log was not measured.
 
+## A disk without space for two copies
+
+The first version [filled an upgraded archive's disk](../bugs/0.7/log-mirror-fills-disk.md). Such an archive can only refuse commits, or accept them with one copy of their past, as 0.6.0 did.
+
+| option | result |
+|---|---|
+| Remove the whole copy at any write that lacks space (0f7c7d56) | Undone. One failed write on an empty disk gave up the copy, a lifted file size limit did not bring it back, and it removed the only intact copy of an entry. |
+| Estimate the copy's size, and start only if all fits | Dropped. Each append needs its own check anyway, and a part of the copy still repairs damaged runs. |
+| Verify the whole database before a removal | Rejected on paper. The writer would read all of a large log to free 4 MiB. |
+| A margin that holds the largest attachment | Rejected on paper. A burst of attachments exceeds any margin, so an attachment asks the writer for the bytes that it lacks. |
+| **Grow and shrink by segments, only on a measurement** | Chosen. A segment goes only after its own entries have been read from the database. A failed write counts only if `statvfs`, or an allocation that fails with `EDQUOT`, confirms it. |
+
+The margin is at most the copy's own length, and a database below 1 MiB is exempt, so another program that fills the disk does not cost a small archive its copy.
+After a failed write, the copy does not take back the freed bytes until more are free. Otherwise an upload above the margin could fail at each meeting.
+
+A wrong guess: the first probe of a quota left out the reserve that the failure had released. The copy took that space, and the next upload failed.
+
 ## Left
 
 - Damage inside a full segment is found only by a recovery, which then has lost two files.
-- The copy [can fill an upgraded archive's disk](../bugs/0.7/log-mirror-fills-disk.md).
+- A user's quota does not show in the free space. It is found by a failed write of the writer, so one meeting can fail, and an attachment alone takes no space from the copy.
+- A segment with an entry that the database lacks is never removed.

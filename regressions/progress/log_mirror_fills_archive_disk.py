@@ -1,5 +1,5 @@
 """Expected: an archive of 0.6.0 with 100 MB of log and 50 MiB free takes uploads and commits after its upgrade
-(P1, P5). Its log mirror takes all free space, never becomes complete, and is never removed. The control stays on 0.6.0.
+(P1, P5). Without the fix: its log mirror takes all free space, and is never removed. The control stays on 0.6.0.
 """
 
 import shutil

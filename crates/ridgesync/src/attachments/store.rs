@@ -47,6 +47,8 @@ pub(crate) struct Attachments {
     pub(super) version: AtomicU64,
     /// Has the sessions polled again.
     wake_sessions: Box<dyn Fn() + Send + Sync>,
+    /// Takes a number of bytes from an archive's log mirror.
+    release_space: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 impl Attachments {
@@ -56,6 +58,7 @@ impl Attachments {
         is_archive: bool,
         clock: Arc<Clock>,
         wake_sessions: impl Fn() + Send + Sync + 'static,
+        release_space: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let directory = config.data_directory.join(DIRECTORY_NAME);
         let mut index = Index::new(is_archive);
@@ -82,6 +85,7 @@ impl Attachments {
             index,
             version,
             wake_sessions: Box::new(wake_sessions),
+            release_space: Box::new(release_space),
         }
     }
 
@@ -359,7 +363,11 @@ impl Attachments {
 
     /// The same for the disk.
     pub(super) fn free_disk_space(&self, index: &mut Index, needed_bytes: u64, is_used: bool) -> Result<()> {
-        let excess_bytes = self.count_missing_disk_bytes(needed_bytes);
+        let mut excess_bytes = self.count_missing_disk_bytes(needed_bytes);
+        if self.is_archive && excess_bytes > 0 {
+            (self.release_space)(excess_bytes);
+            excess_bytes = self.count_missing_disk_bytes(needed_bytes);
+        }
         self.evict_bytes(index, excess_bytes, needed_bytes, is_used).map_err(|_| StoreError::Full.into())
     }
 

@@ -87,8 +87,11 @@ impl SessionHost {
         let hub_version = watch::Sender::new(0);
         let wakeups = hub_version.clone();
         let wake_sessions = move || wakeups.send_modify(|_| ());
+        let release_space = writer.create_space_releaser();
+        let attachments =
+            Attachments::load(config, info.is_archive, clock.clone(), wake_sessions, release_space);
         Ok(Self {
-            attachments: Arc::new(Attachments::load(config, info.is_archive, clock.clone(), wake_sessions)),
+            attachments: Arc::new(attachments),
             writer,
             clock,
             trust,

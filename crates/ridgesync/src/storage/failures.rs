@@ -126,6 +126,7 @@ impl Storage {
         if !self.store().is_full() {
             tracing::warn!("the disk is full; dropping relay data");
         }
+        self.shrink_log_mirror_after_failure();
         if !self.store().has_reserve() {
             let (replica, board_mirror) = self.borrow_board_mirror();
             board_mirror.remove_full_disk_updates(replica);

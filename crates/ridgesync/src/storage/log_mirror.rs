@@ -2,7 +2,7 @@
 //!
 //! It is a directory of numbered *segments* with [`MirrorRecord::Entry`] records. A full segment is synced and gets a file with
 //! its dots, so only a recovery reads it again. A client's commit first appends and syncs what is missing. Maintenance keeps that
-//! part short, so receiving entries does not wait for the copy.
+//! part short, so receiving entries does not wait for the copy. On a disk without space for it, the copy stays incomplete.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -13,6 +13,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, Replica};
 
+use super::log_mirror_space::SpaceMeter;
 use crate::DiskStore;
 use crate::files::{create_private_directory, open_private_file, sync_directory, sync_parent_directory};
 use crate::storage::store::{
@@ -49,6 +50,10 @@ pub(super) struct LogMirror {
     min_segment_number: u64,
     /// Whether acknowledged commits can follow entries that have no synced copy.
     needs_completion: bool,
+    /// Whether the last append was left out for lack of space.
+    is_suspended: bool,
+    /// The free bytes that appends leave for a write that has not fitted, until the copy is complete again.
+    min_free_bytes: u64,
 }
 
 struct Content {
@@ -67,15 +72,17 @@ impl LogMirror {
             content: None,
             min_segment_number: 0,
             needs_completion: has_own_entries,
+            is_suspended: false,
+            min_free_bytes: 0,
         }
     }
 
-    /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain.
-    pub(super) fn extend_copy(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
-        let has_more = self.append_part(dots, store)?;
-        if !has_more && self.needs_completion {
+    /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain and may fit.
+    pub(super) fn extend_copy(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
+        let has_more = self.append_part(dots, store, SpaceMeter::new(store).as_ref())?;
+        if !has_more && self.needs_completion && !self.is_suspended {
             self.sync_entries(dots, store)?;
-            self.needs_completion = false;
+            (self.needs_completion, self.min_free_bytes) = (self.is_suspended, 0);
         }
         Ok(has_more)
     }
@@ -90,19 +97,38 @@ impl LogMirror {
                 && dots.difference(&self.load_content().dots).count_dots() > MAX_LAG_COUNT)
     }
 
-    /// Appends some of the missing `dots` from `store`, without a sync. Returns whether more remain.
-    fn append_part(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<bool, StoreError> {
+    /// Appends some of the missing `dots` from `store`, without a sync. Returns whether more remain and may fit.
+    fn append_part(
+        &mut self,
+        dots: &DotSet,
+        store: &dyn StoreReader,
+        meter: Option<&SpaceMeter>,
+    ) -> Result<bool, StoreError> {
+        // Otherwise each commit would read a batch in vain.
+        if self.is_suspended && !self.has_space(SEGMENT_LENGTH, meter) {
+            return Ok(false);
+        }
+        self.is_suspended = false;
         let missing = dots.difference(&self.load_content().dots);
         if let Some(ranges) = missing.split_ranges(Dot::default(), BATCH_COUNT).next() {
-            self.append_entries(&ranges, store)?;
+            self.append_entries(&ranges, store, meter)?;
         }
-        Ok(missing.count_dots() > BATCH_COUNT.into())
+        Ok(!self.is_suspended && missing.count_dots() > BATCH_COUNT.into())
     }
 
-    /// Makes a copy of each of `dots` in `store` durable.
-    pub(super) fn sync_entries(&mut self, dots: &DotSet, store: &dyn StoreReader) -> Result<(), StoreError> {
+    /// Makes a copy of each of `dots` in `store` durable, as far as the measured space allows.
+    pub(super) fn sync_entries(&mut self, dots: &DotSet, store: &DiskStore) -> Result<(), StoreError> {
+        self.sync_entries_with(dots, store, SpaceMeter::new(store).as_ref())
+    }
+
+    fn sync_entries_with(
+        &mut self,
+        dots: &DotSet,
+        store: &dyn StoreReader,
+        meter: Option<&SpaceMeter>,
+    ) -> Result<(), StoreError> {
         let mut append_and_sync = || {
-            while self.append_part(dots, store)? {}
+            while self.append_part(dots, store, meter)? {}
             self.write_open_segment(|content, path| content.sync_segment(path))
         };
         // The second attempt writes another segment.
@@ -110,13 +136,22 @@ impl LogMirror {
             .or_else(|error| if let StoreError::Io(_) = error { append_and_sync() } else { Err(error) })
     }
 
-    fn append_entries(&mut self, ranges: &[DotRange], store: &dyn StoreReader) -> Result<(), StoreError> {
+    fn append_entries(
+        &mut self,
+        ranges: &[DotRange],
+        store: &dyn StoreReader,
+        meter: Option<&SpaceMeter>,
+    ) -> Result<(), StoreError> {
         let (mut records, mut dots, mut result) = (Vec::new(), Vec::new(), Ok(()));
         let mut append = |records: &mut Vec<u8>, dots: &mut Vec<Dot>| {
-            if result.is_ok() && !records.is_empty() {
-                let dots = dots.drain(..).collect();
-                result =
-                    self.write_open_segment(|content, path| content.append_records(path, records, &dots));
+            if result.is_ok() && !self.is_suspended && !records.is_empty() {
+                if self.has_space(records.len() as u64, meter) {
+                    let dots = dots.drain(..).collect();
+                    result =
+                        self.write_open_segment(|content, path| content.append_records(path, records, &dots));
+                } else {
+                    self.suspend_appends();
+                }
             }
             records.clear();
         };
@@ -128,8 +163,58 @@ impl LogMirror {
             }
         })?;
         append(&mut records, &mut dots);
-        // An entry that `store` lacks has no copy to make, and must not be asked for again.
-        result.map(|()| _ = self.load_content().dots.insert_all(&ranges.iter().copied().collect()))
+        if result.is_ok() && !self.is_suspended {
+            // An entry that `store` lacks has no copy to make, and must not be asked for again.
+            self.load_content().dots.insert_all(&ranges.iter().copied().collect());
+        }
+        result
+    }
+
+    fn has_space(&mut self, added_bytes: u64, meter: Option<&SpaceMeter>) -> bool {
+        meter.is_none_or(|meter| meter.allows_growth(self.get_length(), added_bytes, self.min_free_bytes))
+    }
+
+    fn suspend_appends(&mut self) {
+        self.needs_completion = true;
+        if !std::mem::replace(&mut self.is_suspended, true) {
+            tracing::warn!("the disk has no space for the whole log mirror; some entries have only one copy");
+        }
+    }
+
+    /// The bytes of all segments.
+    pub(super) fn get_length(&mut self) -> u64 {
+        self.load_content().lengths.values().sum()
+    }
+
+    /// Keeps appends from taking `byte_count` more of the free space, or a segment's length if that is more.
+    pub(super) fn increase_margin(&mut self, byte_count: u64) {
+        self.min_free_bytes = (self.min_free_bytes + byte_count).max(SEGMENT_LENGTH);
+        self.needs_completion = true;
+    }
+
+    /// Removes segments of at least `byte_count` bytes, if so many have only dots that `is_redundant` accepts. Returns their length.
+    pub(super) fn remove_segments(
+        &mut self,
+        byte_count: u64,
+        mut is_redundant: impl FnMut(&DotSet) -> bool,
+    ) -> u64 {
+        let mut removed_bytes = 0;
+        // Peers are most likely to have the latest entries.
+        for (number, length) in list_segments(&self.directory).into_iter().rev() {
+            let path = get_segment_path(&self.directory, number);
+            if removed_bytes < byte_count
+                && is_redundant(&read_segment_dots(&path, length))
+                && fs::remove_file(&path).is_ok()
+            {
+                let _ = fs::remove_file(path.with_extension(DOTS_EXTENSION));
+                removed_bytes += length;
+            }
+        }
+        if removed_bytes > 0 {
+            self.content = None;
+            self.suspend_appends();
+        }
+        removed_bytes
     }
 
     /// After a failure other than a full disk the segment's pages can count as clean, so its entries go to another.
@@ -307,15 +392,15 @@ mod tests {
         let (directory, (store, dots)) = (tempfile::tempdir().unwrap(), create_store(30_000));
         let mut mirror = LogMirror::new(directory.path(), false);
         assert!(mirror.is_lagging(&dots));
-        assert!(mirror.append_part(&dots, &store).unwrap());
-        LogMirror::new(directory.path(), false).sync_entries(&dots, &store).unwrap();
+        assert!(mirror.append_part(&dots, &store, None).unwrap());
+        LogMirror::new(directory.path(), false).sync_entries_with(&dots, &store, None).unwrap();
         assert!(!LogMirror::new(directory.path(), false).is_lagging(&dots));
         assert_eq!(list_mirrored_dots(directory.path()), Vec::from_iter(dots.iter()));
         for name in ["0", "1.dots", "1", "3"] {
             let file = open_private_file(&mirror.directory.join(name)).unwrap();
             file.set_len(file.metadata().unwrap().len() / 2).unwrap();
             mirror.is_lagging(&dots);
-            mirror.sync_entries(&dots, &store).unwrap();
+            mirror.sync_entries_with(&dots, &store, None).unwrap();
             assert_eq!(list_mirrored_dots(directory.path()), Vec::from_iter(dots.iter()), "{name}");
         }
         fs::remove_dir_all(&mirror.directory).unwrap();

@@ -5,6 +5,7 @@ mod board_mirror;
 mod disk_space;
 mod failures;
 mod log_mirror;
+mod log_mirror_space;
 mod loss_marker;
 mod mirroring;
 mod recovery;
@@ -199,7 +200,8 @@ impl Storage {
         self.flush_with(false)
     }
 
-    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow.
+    /// Like [`Storage::flush`], after clients' writes. An archive first makes a second copy of all that their entries follow,
+    /// if the disk has space for one.
     pub(crate) fn flush_local_writes(&mut self) -> Result<(), StoreError> {
         let (replica, device) =
             (self.replica.as_mut().expect("the writer ends when a rebuild fails"), self.config.device);
@@ -239,6 +241,9 @@ impl Storage {
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
+        if has_committed {
+            self.limit_log_mirror();
+        }
         let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
         if has_committed || is_full_changed || always_publishes {
             self.publish(changes);

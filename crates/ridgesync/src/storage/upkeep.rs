@@ -65,6 +65,7 @@ impl Storage {
         self.store().reader().release_memory();
         self.check_database_file()?;
         self.verify_suspected_store()?;
+        self.limit_log_mirror();
         self.maintain_board_mirror();
         self.trim_mirror();
         self.complete_mirror()?;

@@ -97,6 +97,10 @@ impl EventLoop {
         let result = self.storage.recover_from(error);
         self.fail_staged_work(error);
         (self.needs_advance, self.needs_merge) = (result?, false);
+        if self.needs_advance {
+            // The recovery has removed what may have interrupted the copy.
+            self.needs_log_mirroring |= self.storage.is_log_mirror_lagging();
+        }
         Ok(())
     }
 
@@ -138,6 +142,10 @@ impl EventLoop {
                 Request::Maintain(request) => self.maintenance_requests.push(request),
                 Request::Recover { error, generation } => self.storage.report_error(error, generation),
                 Request::SavePeerName(device, name) => self.storage.record_peer_name(device, name),
+                Request::ReleaseSpace { missing_bytes, reply } => {
+                    self.storage.release_attachment_space(missing_bytes);
+                    let _ = reply.send(());
+                }
                 Request::Stop => self.is_stopping = true,
             }
         }
@@ -159,8 +167,10 @@ impl EventLoop {
     }
 
     fn run_write_group(&mut self, mut writes: Vec<Box<dyn LocalWrite>>) -> Result<()> {
-        let (mut result, mut full_count) = (Ok(()), 0);
-        for _ in 0..MAX_ATTEMPT_COUNT {
+        let (mut result, mut full_count, mut attempt_count) = (Ok(()), 0, 0);
+        let mut damaged_ranges = Vec::new();
+        while attempt_count < MAX_ATTEMPT_COUNT + damaged_ranges.len() {
+            attempt_count += 1;
             result = self.commit_local_writes(&mut writes);
             let Err(error) = &result else { break };
             self.handle_failure(error)?;
@@ -169,6 +179,10 @@ impl EventLoop {
                 StoreError::Full if full_count == 1 => {}
                 // This comes last, because the free space lets relaying resume and fill the disk again.
                 StoreError::Full if full_count == 2 => self.storage.deallocate_free_pages(),
+                // The copy to the log mirror finds one damaged run at a time.
+                StoreError::DamagedEntries(range) if !damaged_ranges.contains(range) => {
+                    damaged_ranges.push(*range)
+                }
                 StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_) => {}
                 _ => break,
             }

@@ -5,6 +5,7 @@ mod request;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use ridgesync_core::store::StoreError;
@@ -21,9 +22,12 @@ use crate::restricted::BoardAccess;
 use crate::storage::{DirectoryLock, Storage, StorageCounts, UnsavedRevocations};
 use crate::{Error, Result};
 
+/// How long an attachment waits for the writer to release disk space.
+const SPACE_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
+
 /// Queues work for the writer thread. Dropping it stops the thread.
 pub(crate) struct Writer {
-    requests: mpsc::Sender<Request>,
+    requests: Arc<mpsc::Sender<Request>>,
     pub publisher: Arc<Publisher>,
     pub counts: Arc<StorageCounts>,
     pub unsaved_revocations: Arc<UnsavedRevocations>,
@@ -65,7 +69,7 @@ impl Writer {
         let (publisher, counts, peer_names) = start_receiver.await.map_err(|_| Error::Panicked)??;
         let peer_names = Mutex::new(peer_names.into_iter().collect());
         Ok(Self {
-            requests,
+            requests: Arc::new(requests),
             publisher,
             counts,
             unsaved_revocations,
@@ -143,6 +147,18 @@ impl Writer {
                 | StoreError::Io(_)
         ) {
             let _ = self.requests.send(Request::Recover { error: error.clone(), generation });
+        }
+    }
+
+    /// Returns a blocking function that frees a number of bytes of the disk, if the storage can do without them.
+    pub(crate) fn create_space_releaser(&self) -> impl Fn(u64) + Send + Sync + use<> {
+        let requests = Arc::downgrade(&self.requests);
+        move |missing_bytes| {
+            let (reply, receiver) = mpsc::channel();
+            let request = Request::ReleaseSpace { missing_bytes, reply };
+            if requests.upgrade().is_some_and(|requests| requests.send(request).is_ok()) {
+                let _ = receiver.recv_timeout(SPACE_RELEASE_TIMEOUT);
+            }
         }
     }
 

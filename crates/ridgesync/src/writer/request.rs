@@ -21,6 +21,11 @@ pub(super) enum Request {
         generation: u64,
     },
     SavePeerName(DeviceId, String),
+    /// An attachment lacks `missing_bytes` of disk space.
+    ReleaseSpace {
+        missing_bytes: u64,
+        reply: std::sync::mpsc::Sender<()>,
+    },
     Stop,
 }
 

@@ -10,6 +10,7 @@ use rusqlite::config::DbConfig;
 use rusqlite::{Connection, MAIN_DB, OpenFlags, Row};
 
 use super::error::{DiskError, DiskResult, clear_errno};
+use super::memory_limit::compute_memory_limit;
 
 /// The oldest version that opens. `Replica::open` converts its state, boards and journal.
 pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;
@@ -30,9 +31,6 @@ const PAGE_COUNT_OFFSET: usize = 28;
 
 /// Starts the URI of a database in memory, which the connections of this process share.
 const MEMORY_URI_PREFIX: &str = "file:/ridgesync-memory-";
-
-/// A database in memory may take half of the available memory, or this many bytes if that is more.
-const MIN_MEMORY_LIMIT: u64 = 1 << 30;
 
 const SCHEMA: &str = "
     CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
@@ -87,16 +85,10 @@ pub(super) fn connect_memory_writer() -> DiskResult<(Connection, PathBuf)> {
     let connection = connect(&path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::File)?;
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
     connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;")?;
-    let max_length = (read_available_memory().unwrap_or(0) / 2).max(MIN_MEMORY_LIMIT);
+    // SQLite ignores a `max_page_count` of 0.
+    let max_length = compute_memory_limit(Path::new("/")).max(PAGE_SIZE);
     connection.pragma_update(None, "max_page_count", (max_length / PAGE_SIZE).cast_signed())?;
     Ok((connection, path))
-}
-
-/// The bytes that Linux can allocate without swapping.
-fn read_available_memory() -> Option<u64> {
-    let text = std::fs::read_to_string("/proc/meminfo").ok()?;
-    let kibibyte_count: u64 = text.split_once("MemAvailable:")?.1.split_whitespace().next()?.parse().ok()?;
-    Some(kibibyte_count << 10)
 }
 
 /// Opens a connection that only copies the write-ahead log to the database.

@@ -11,6 +11,7 @@ mod error;
 mod free_pages;
 mod lock;
 mod log;
+mod memory_limit;
 mod mirror;
 mod pairs;
 mod reader;
@@ -157,7 +158,10 @@ impl DiskStore {
     /// of entries is not an error here: a scan of those entries reports it.
     pub fn check_integrity(&self) -> Result<(), StoreError> {
         self.read(|connection, _| {
+            // The page cache can have the intact copy of a page that is damaged on the disk.
+            connection.execute_batch("PRAGMA shrink_memory")?;
             database::check_pages(connection)?;
+            recent::RecentEntries::load(connection)?;
             for table in [Table::State, Table::Boards, Table::Journal, Table::Requests, Table::RequestEntries]
             {
                 pairs::scan_table(connection, table as u8, |_, _| ())?;
@@ -252,6 +256,16 @@ impl DiskStore {
     /// Whether [`DiskStore::release_reserve`] has any reserve to give up.
     pub(super) fn has_reserve(&self) -> bool {
         self.writer.borrow().reserve.length > 0
+    }
+
+    /// The free bytes that a full disk needs to restore the reserve.
+    pub(super) fn count_missing_reserve_bytes(&self) -> u64 {
+        self.writer.borrow().count_missing_reserve_bytes()
+    }
+
+    /// The bytes of the database's used pages after the last commit.
+    pub(super) fn get_used_length(&self) -> u64 {
+        self.writer.borrow().get_used_length()
     }
 
     /// Whether a rebuild had no disk space for this store.

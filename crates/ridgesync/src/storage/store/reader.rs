@@ -14,6 +14,7 @@ use super::database::{connect_reader, get_database_length, get_free_length};
 use super::error::{DiskError, DiskResult};
 use super::free_pages::measure_holes;
 use super::read_table_value;
+use super::recent::RecentEntries;
 use super::writer::Contents;
 
 /// Reads what a [`DiskStore`](super::DiskStore) has committed, until that store is dropped. Clones share
@@ -99,6 +100,11 @@ impl DiskReader {
     /// The bytes of the free pages that the file system already counts as free.
     pub(crate) fn measure_holes(&self) -> u64 {
         measure_holes(&self.0.database_path)
+    }
+
+    /// Reads the rows of the entries that a scan takes from memory.
+    pub(crate) fn verify_recent_entries(&self) -> Result<(), StoreError> {
+        self.with_connection(|connection| RecentEntries::load(connection).map(drop))
     }
 
     fn with_connection<T>(&self, read: impl FnOnce(&Connection) -> DiskResult<T>) -> Result<T, StoreError> {

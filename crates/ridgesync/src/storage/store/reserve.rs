@@ -51,8 +51,13 @@ impl Reserve {
 
     /// The available space shows neither a file size limit nor a quota, so both are probed.
     pub(super) fn can_restore(&mut self, lengths: FileLengths) -> bool {
-        self.has_space(compute_length(lengths).saturating_sub(self.length) + CHECKPOINT_LENGTH)
+        self.has_space(self.count_missing_bytes(lengths))
             && self.check_size_limit(lengths.database + CHECKPOINT_LENGTH).is_ok()
+    }
+
+    /// The free bytes that [`Reserve::restore`] needs.
+    pub(super) fn count_missing_bytes(&self, lengths: FileLengths) -> u64 {
+        compute_length(lengths).saturating_sub(self.length) + CHECKPOINT_LENGTH
     }
 
     /// Fails if the process or the file system limits a file to less than `length` bytes.

@@ -551,6 +551,15 @@ impl StoreWriter {
         }
     }
 
+    pub(super) fn count_missing_reserve_bytes(&self) -> u64 {
+        let lengths = self.is_full.then(|| self.get_file_lengths().ok()).flatten();
+        lengths.map_or(0, |lengths| self.reserve.count_missing_bytes(lengths))
+    }
+
+    pub(super) fn get_used_length(&self) -> u64 {
+        self.database_length.saturating_sub(self.free_length)
+    }
+
     fn get_file_lengths(&self) -> DiskResult<FileLengths> {
         let database = database::get_database_length(&self.connection)?;
         Ok(FileLengths { database, log: self.checkpointer.log_length, mirror: self.mirror.length })
