@@ -32,6 +32,9 @@ const TRUNCATION_TIMEOUT: Duration = Duration::from_millis(250);
 
 const REVOCATION_ATTEMPT_COUNT: usize = 3;
 
+/// More than the changed pages of a transaction that only its commit writes to the write-ahead log.
+const MAX_UNWRITTEN_LENGTH: u64 = 128 << 20;
+
 /// More than the rebuild of an empty store writes.
 const MIN_REBUILD_LENGTH: u64 = 512 << 10;
 
@@ -394,19 +397,23 @@ impl StoreWriter {
         Ok((database_length, database::get_free_length(&self.connection)?))
     }
 
-    /// On a full disk, sets aside the blocks that the database's new pages and its reused holes will take. A commit that
-    /// fitted only in the write-ahead log could never be copied, and so would keep all further writes out.
+    /// Sets aside the blocks that the database's new pages and its reused holes will take, unless the reserve or the free space
+    /// is known to hold them. A commit that fitted only in the write-ahead log could never be copied, and so would keep all
+    /// further writes out.
     fn reserve_checkpoint_space(
         &self,
         database_length: u64,
         free_length: u64,
     ) -> Result<Option<SpareSpace>, StoreError> {
-        if !self.is_full || self.is_recovering {
+        if self.is_recovering {
             return Ok(None);
         }
-        let hole_length = measure_holes(&self.log_path.with_file_name(DATABASE_FILE_NAME));
-        let length = database_length.saturating_sub(self.database_length)
-            + self.free_length.saturating_sub(free_length).min(hole_length);
+        let mut length = self.measure_uncopied_growth(database_length);
+        if self.is_full {
+            let hole_length = measure_holes(&self.log_path.with_file_name(DATABASE_FILE_NAME));
+            length = length.max(database_length.saturating_sub(self.database_length))
+                + self.free_length.saturating_sub(free_length).min(hole_length);
+        }
         if length == 0 {
             return Ok(None);
         }
@@ -418,6 +425,16 @@ impl StoreWriter {
             Err(error) if is_space_error(&error) => Err(StoreError::Full),
             _ => Ok(Some(space)),
         }
+    }
+
+    /// The bytes by which a checkpoint extends the file to `database_length`, or 0 if they are sure to fit. A backup blocks
+    /// checkpoints, so they can be those of many commits.
+    fn measure_uncopied_growth(&self, database_length: u64) -> u64 {
+        let file_length = self.database_file.metadata().map_or(database_length, |metadata| metadata.len());
+        let length = database_length.saturating_sub(file_length);
+        let is_fitting = length <= self.reserve.length
+            || self.reserve.measure_free_space() >= length + MAX_UNWRITTEN_LENGTH;
+        if is_fitting { 0 } else { length }
     }
 
     pub(super) fn begin_recovery(&mut self) -> DiskResult<()> {
