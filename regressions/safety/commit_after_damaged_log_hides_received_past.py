@@ -1,4 +1,4 @@
-"""Expected: a device shows a commit only with all that it follows on that board (G1, B4). Open: a tablet has lost both
+"""Expected: a device shows a commit only with all that it follows on that board (G1, B4). Once: a tablet has lost both
 its write-ahead log and its board mirror. Its boards stay active without a received draw, which its next commit follows
 through an earlier one. The control keeps the board mirror.
 """

@@ -30,6 +30,11 @@ pub enum ReplicaError {
         "this archive has lost the causal past of its transaction {0} with its store: it accepts writes again once meetings have returned the transactions that its status lists as missing, or those are written off"
     )]
     OwnPastMissing(Dot),
+    /// A recovery has restored a transaction of a tablet without its causal past, of which this board may lack a part.
+    #[error(
+        "board {0} may lack transactions that this tablet has shown before damage to its store: it accepts writes again once meetings have returned them, or those that the status lists as missing are written off"
+    )]
+    BoardPastMissing(BoardId),
     /// An operation names a closed board.
     #[error("board {0} is closed: reopen it to change its items")]
     BoardClosed(BoardId),
@@ -73,7 +78,7 @@ impl ReplicaError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::BoardNotReplicated(_) => "board_not_replicated",
-            Self::BoardJoining(_) | Self::OwnPastMissing(_) => "board_joining",
+            Self::BoardJoining(_) | Self::OwnPastMissing(_) | Self::BoardPastMissing(_) => "board_joining",
             Self::BoardForbidden { .. } => "board_forbidden",
             Self::BoardClosed(_) => "board_closed",
             Self::ConflictNotFound(_) => "not_found",

@@ -8,7 +8,7 @@
 
 **Fix.** The state and the mirror list the created boards that may have shown another device's write: by a step, a state transfer or a snapshot, or at any time before the upgrade. While an own transaction is held back, those stay `joining`.
 
-**Left.** After damage to both the write-ahead log and the board mirror, boards stay active at an older state, and a commit there has the same gap: `safety/commit_after_damaged_log_hides_received_past`. Making them all `joining` would break Available for boards that the past does not touch.
+**Left.** Boards that stay active at an older state had [the same gap](commit-after-damaged-log-hides-past.md).
 
 **Test.** `safety/commit_after_loss_of_board_mirror_hides_received_past`.
 

@@ -1,6 +1,7 @@
 //! What local clients change: boards, the replica set and transactions.
 
 use super::log::append_entry;
+use super::lost_past::find_incomplete_board;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
 use super::requested_boards::{append_creation_entry, create_requested_board, has_derived_id};
@@ -271,6 +272,9 @@ impl<S: Store> Replica<S> {
         clock.observe(clock.latest.raise_to_released_position(released, now.wall_s));
         let stamp = clock.issue_stamp(now.wall_s);
         let mut slices = build(&self.staging.state, stamp, &self.tasks.future_stamps)?;
+        if let Some(board) = find_incomplete_board(&self.staging, slices.iter().map(|(board, _)| *board))? {
+            return Err(ReplicaError::BoardPastMissing(board));
+        }
         Ok(self.run_staged(|staging, tasks| {
             staging.state.observe_stamp(stamp);
             assign_dot(&mut slices, stamp, staging.author.allocate_dot(&staging.state));

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use super::duplicates::{find_duplicates, record_lineage, remove_evicted_requests};
+use super::lost_past::mirror_board_heads;
 use super::names::learn_board_updates;
 use super::requests::index_requests;
 use super::staging::Staging;
@@ -141,6 +142,9 @@ pub fn append_tagged_entry(
     let heads = staging.state.visibility().dependencies().union(&waiting);
     let entries = [create_entry(&staging.state, (dot, stamp), tags, &heads, slices)];
     staging.store.put_entries(&entries)?;
+    if waiting.is_empty() {
+        mirror_board_heads(staging, &entries[0]);
+    }
     staging.record(if waiting.is_empty() {
         VisibilityEvent::Committed(dot)
     } else {
@@ -170,6 +174,7 @@ pub fn append_entries(
         |((stamp, slices), dot)| create_entry(&staging.state, (dot, *stamp), [], &take(&mut heads), slices),
     ));
     staging.store.put_entries(&appended)?;
+    mirror_board_heads(staging, &appended[0]);
     let last = first.sequence + (appended.len() as u32 - 1);
     staging.record(VisibilityEvent::CommittedRange(DotRange { last, ..first.into() }))?;
     // The next writer takes the entries for which this one has no sequence number.

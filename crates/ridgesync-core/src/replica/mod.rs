@@ -13,6 +13,7 @@ mod imports;
 mod ingest;
 mod local_writes;
 mod log;
+mod lost_past;
 mod maintenance;
 mod names;
 mod persistence;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use super::alerts::recover_alerts;
 use super::log::{append_entry, finish_removal, replace_written_off, store_entries};
+use super::lost_past::record_lost_past;
 use super::reports::recover_contacts;
 use super::staging::Staging;
 use super::staging::author::Author;
@@ -63,6 +64,7 @@ impl<S: Store> Replica<S> {
         self.run_staged(|staging, _| {
             // An archive would show any other named board as empty, although it has only lost its entries.
             restore_names(staging, copy, &copy.directory.intersection(staging.state.active()))?;
+            record_lost_past(staging, copy)?;
             let state = staging.state.collect_recovery_state();
             let hidden = copy.hidden.intersection(&state.members);
             if !hidden.is_empty() {
@@ -226,7 +228,7 @@ pub fn publish_lost_entries(staging: &mut Staging<impl Store>, now: Time) -> Res
 }
 
 /// On an archive, refuses a client's write while it would not follow every transaction that a recovery has restored. A
-/// tablet makes a detached commit instead, since it may not meet anyone for days.
+/// tablet makes a detached commit instead, since it may not meet anyone for days, on the boards that [lack nothing](super::lost_past).
 pub fn check_own_past(state: &State) -> Result<(), ReplicaError> {
     let waiting = state.visibility().recovered_transactions().difference(state.visible());
     waiting

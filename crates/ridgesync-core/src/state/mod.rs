@@ -33,6 +33,7 @@ mod freshness;
 mod image;
 mod invariants;
 mod log_index;
+mod mirrored_heads;
 mod notices;
 mod persistence;
 mod recovery;
@@ -66,6 +67,7 @@ pub(crate) use self::freshness::{
 };
 pub(crate) use self::image::StateImage;
 pub(crate) use self::log_index::{Coverage, LogEvent, LogIndex};
+pub(crate) use self::mirrored_heads::CommitHeads;
 pub(crate) use self::notices::{
     MAX_REISSUE_HEAD_COUNT, NoticeEvent, Notices, collect_write_offs, create_placeholder,
 };

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
+use super::mirrored_heads::{CommitHeads, MirroredHeads};
 use super::{Closing, State, StoredReport};
 use crate::alerts::AlertLog;
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Notice, SignedNotice};
@@ -52,6 +53,8 @@ pub enum RecoveryRecord {
     Report(Box<MirroredReport>),
     /// A board that this tablet has created may have shown a write of another device.
     ForeignWrite(BoardId),
+    /// The heads of a tablet's boards before an own entry that has dependencies. No state has it, so it is written only once.
+    BoardHeads(MirroredHeads),
 }
 
 /// The content of a [`RecoveryRecord::Closing`].
@@ -77,6 +80,7 @@ pub struct RecoveryState {
     pub(crate) retained: BoardSet,
     pub(crate) absent: BoardSet,
     pub(crate) foreign_written_boards: BoardSet,
+    pub(crate) commit_heads: CommitHeads,
     pub(crate) pinned_dots: DotSet,
     pub(crate) alerts: AlertLog,
     /// A board without a record is missing, and one whose record has the default is not.
@@ -103,6 +107,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
         let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
         let (mut alerts, mut foreign_written_boards) = (AlertLog::default(), Vec::new());
         let (mut closings, mut meetings, mut reports) = (OrdMap::new(), OrdMap::new(), OrdMap::new());
+        let mut commit_heads = CommitHeads::default();
         for record in records {
             match record {
                 RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice.clone(), signed)),
@@ -112,6 +117,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
                 }
                 RecoveryRecord::Membership(board, membership) => drop(memberships.insert(board, membership)),
                 RecoveryRecord::ForeignWrite(board) => foreign_written_boards.push(board),
+                RecoveryRecord::BoardHeads(heads) => commit_heads.apply_record(heads),
                 RecoveryRecord::Pinned(range) => pinned.push(range),
                 RecoveryRecord::Alerts(mirrored) => alerts.insert_mirrored(mirrored),
                 RecoveryRecord::Closing(board, closing) => drop(closings.insert(board, closing.0)),
@@ -132,6 +138,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
             retained: select_boards(Membership::Retained),
             absent: select_boards(Membership::Absent),
             foreign_written_boards: foreign_written_boards.into_iter().collect(),
+            commit_heads,
             pinned_dots: pinned.into_iter().collect(),
             alerts,
             closings,
@@ -248,7 +255,7 @@ impl State {
 }
 
 /// The keys whose values differ, each with its value in `later`.
-fn list_changed_values<'a, K: Ord + Copy, V: PartialEq>(
+pub(super) fn list_changed_values<'a, K: Ord + Copy, V: PartialEq>(
     earlier: &'a OrdMap<K, V>,
     later: &'a OrdMap<K, V>,
 ) -> impl Iterator<Item = (K, Option<&'a V>)> {

@@ -14,7 +14,7 @@ use self::invalidations::Invalidations;
 use self::unlisted::{find_unlisted_transactions, get_listed_state};
 use super::duplicates::separate_released_requests;
 use super::names::upgrade_labels;
-use crate::state::{Event, State, UpgradeEvent, VisibilityEvent};
+use crate::state::{CommitHeads, Event, State, UpgradeEvent, VisibilityEvent};
 use crate::store::{Store, StoreError};
 use crate::{Change, View};
 
@@ -29,6 +29,8 @@ pub struct Staging<S> {
     pub invalidations: Invalidations,
     /// The wall time of the latest commit, ingest or advance.
     pub wall_s: u64,
+    /// What the last record of this run has added to the mirror.
+    pub mirrored_heads: CommitHeads,
     flushed: View,
     /// The serialized events since the last flush or save point.
     journal_record: Vec<u8>,
@@ -52,6 +54,7 @@ impl<S: Store> Staging<S> {
             downloads: Downloads::default(),
             invalidations: Invalidations::new(&state),
             wall_s: 0,
+            mirrored_heads: CommitHeads::default(),
             flushed: View(Arc::new(state.clone()), None),
             state,
             journal_record: Vec::new(),
@@ -91,6 +94,7 @@ impl<S: Store> Staging<S> {
             downloads,
             invalidations,
             wall_s: _,
+            mirrored_heads,
             flushed: View(flushed, _),
             journal_record,
             changes,
@@ -104,6 +108,7 @@ impl<S: Store> Staging<S> {
         // The host can drop the end of a response with the failed work. One that continues reports itself again.
         *downloads = Downloads::default();
         *invalidations = Invalidations::new(state);
+        *mirrored_heads = CommitHeads::default();
         journal_record.clear();
         changes.clear();
     }
