@@ -1,5 +1,6 @@
 """Expected: one damaged sector in an archive's old log entries fails no local write (B6, S9). Without the fix: a
-commit's copy to the log mirror finds one damaged run in each attempt, and gives up after four. The control omits the damage.
+commit's copy to the log mirror finds one damaged run in each attempt, and gives up after four. The control omits the
+damage.
 """
 
 import re
@@ -18,7 +19,7 @@ fleet = Fleet()
 archive, tablet = fleet.add_node("archive", is_archive=True), fleet.add_node("tablet")
 board = tablet.create_board()
 tablet.commit_operations(build_supply(board))
-# Each start gives a new writer, as the tablets of a fleet do. The long notes make the archive move all entries to blocks.
+# Each start gives a new writer. The long notes make the archive move all entries to blocks.
 for index in range(140):
     tablet.kill(signal.SIGTERM)
     note = f"entry-{index:03}" if index < 90 else build_random_text(7_000, index)

@@ -1,6 +1,6 @@
-"""Expected: a tablet that relays during a backup accepts local writes once the backup has ended (B6, S16). Without the fix: its read
-transaction keeps the relay data in the write-ahead log, which takes all free space. The checkpoint then needs as much
-again, so it never succeeds. In the control the backup ends before the meeting.
+"""Expected: a tablet that relays during a backup accepts local writes once the backup has ended (B6, S16). Without the
+fix: its read transaction keeps the relay data in the write-ahead log, which takes all free space. The checkpoint then
+needs as much again, so it never succeeds. In the control the backup ends before the meeting.
 """
 
 import signal
@@ -53,10 +53,9 @@ for action in (lambda: None, lambda: tablet.kill(signal.SIGTERM) or tablet.start
     action()
     time.sleep(7)
     saved_counts.append(count_saved_commits())
-    disk = tablet.get_status()["disk"]
     sizes = [path.stat().st_blocks >> 11 for path in (get_database_path(tablet), get_log_path(tablet))]
 fleet.close()
 check_condition(
     saved_counts == [3_000, 3_000],
-    f"of 3,000 small commits {saved_counts} are saved before and after a restart; database and log have {sizes} MiB; {disk}",
+    f"of 3,000 small commits {saved_counts} are saved before and after a restart; database and log have {sizes} MiB",
 )

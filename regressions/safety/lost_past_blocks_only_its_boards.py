@@ -1,6 +1,6 @@
-"""Expected: a tablet that has lost the causal past of its own commit refuses writes on exactly the boards that lack a part
-of it, until a meeting (G1, B4, B6). It has lost its board mirror, and its write-ahead log or its database. After the latter
-it joins at an outdated holder. The control keeps the board mirror.
+"""Expected: a tablet that has lost the causal past of its own commit refuses writes on exactly the boards that lack a
+part of it, until a meeting (G1, B4, B6). It has lost its board mirror, and its write-ahead log or its database. After
+the latter it joins at an outdated holder. The control keeps the board mirror.
 """
 
 import shutil
