@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::engine::{CallOutcome, Engine};
 use super::redial::{ConnectionSource, RedialRequest, Silence, SilenceDialer};
+use super::slow_input::SlowInputMonitor;
 use super::transport::{CONNECTION_CLOSED, Input, Output, build_transport};
 use super::work_queue::Permit;
 use super::{SessionHandle, SessionHost};
@@ -147,6 +148,7 @@ struct Driver<'a> {
     byte_count: u64,
     /// The bytes received when their count was last seen to grow, and that time.
     last_received: (u64, boot_time::Instant),
+    slow_input: SlowInputMonitor,
 }
 
 impl<'a> Driver<'a> {
@@ -176,6 +178,7 @@ impl<'a> Driver<'a> {
             skips_input: false,
             byte_count: 0,
             last_received: (0, boot_time::Instant::now()),
+            slow_input: SlowInputMonitor::new(),
         }
     }
 
@@ -252,13 +255,14 @@ impl<'a> Driver<'a> {
             let follows_updates = postponed_work.is_none_or(|pending| pending.work == Work::RelayData);
             let (host, idle_start, backlog_limit) = (self.host, Instant::now(), engine.get_backlog_limit());
             let shared_engine = parking_lot::Mutex::new(&mut engine);
+            let send_keep_alive = || shared_engine.lock().send_keep_alive();
+            let can_be_redialed = self.handle.kind == SessionKind::Accepted && outcome.progress.is_uplink;
             let wait_for_permit = async {
                 let permit = host.work_queue.acquire_permit(postponed_work, self.handle.id);
                 // The peer waits for no announcement.
                 if postponed_work.is_some_and(|pending| pending.work == Work::Announcement) {
                     return permit.await;
                 }
-                let send_keep_alive = || shared_engine.lock().send_keep_alive();
                 wait_with_keep_alives(send_keep_alive, permit).await
             };
             tokio::select! {
@@ -266,6 +270,7 @@ impl<'a> Driver<'a> {
                 () = self.output.wait_for_backlog_below(backlog_limit), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)) => {}
                 () = sleep_until(silence_deadline) => {}
+                never = self.slow_input.answer_input(&self.handle.counts, send_keep_alive), if can_be_redialed => match never {},
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update, if follows_updates => {}
                 _ = self.alert_versions.changed(), if !follows_updates => {}

@@ -7,6 +7,7 @@ mod own_revocation;
 mod parallel_codec;
 mod redial;
 mod registry;
+mod slow_input;
 mod transport;
 mod work_queue;
 

@@ -37,8 +37,7 @@ pub fn update_closing(
     let earlier = staging.state.replica_set().closings().get_closing(board);
     let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
     if let Some(slots) = staging.state.boards().get(&board) {
-        let was_open = staging.flushed().boards().get(&board).is_some_and(|earlier| !earlier.is_closed());
-        closing = closing.follow_board(slots, was_open);
+        closing = closing.follow_board(slots, staging.flushed().boards().get(&board));
     }
     if closing == earlier { Ok(()) } else { staging.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
 }

@@ -14,7 +14,7 @@ pub(crate) enum KeepRule {
     /// The board is kept if it is closed when it is first shown.
     #[default]
     IfFirstShownClosed,
-    /// The tablet listed the closing with this stamp at the join. The board is kept until it shows a later reopening.
+    /// The tablet listed the closing with this stamp at the join, or first showed the board with it. The board is kept until it shows a later reopening.
     UntilReopened(Stamp),
     Always,
     Never,
@@ -51,20 +51,25 @@ pub(crate) struct AutomaticLeave {
 pub(crate) struct Closings(OrdMap<BoardId, Closing>);
 
 impl Closing {
-    /// The value once the board shows `slots`. `was_open` is whether it has been shown open until now.
-    pub fn follow_board(self, slots: &BoardState, was_open: bool) -> Self {
+    /// The value once the board shows `slots`. `earlier_slots` are those that it has shown until now.
+    pub fn follow_board(self, slots: &BoardState, earlier_slots: Option<&BoardState>) -> Self {
+        let mut was_open = earlier_slots.is_some_and(|earlier| !earlier.is_closed());
+        let closing_stamp =
+            slots.list_updates().find(|(_, update)| update.closed == Some(true)).map(|(stamp, _)| stamp);
         let is_reopened_after = |closed_stamp| {
             slots.list_updates().any(|(stamp, update)| update.closed == Some(false) && stamp > closed_stamp)
         };
         let rule = match self.rule {
-            KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => KeepRule::default(),
-            KeepRule::JoinedAt(joined_s) => {
-                match slots.list_updates().find(|(_, update)| update.closed == Some(true)) {
-                    Some((stamp, _)) if stamp.seconds() <= joined_s => KeepRule::UntilReopened(stamp),
-                    Some(_) => KeepRule::default(),
-                    None => self.rule,
-                }
+            KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => {
+                // The next closing can arrive together with the reopening.
+                was_open = earlier_slots.is_some();
+                KeepRule::default()
             }
+            KeepRule::JoinedAt(joined_s) => match closing_stamp {
+                Some(stamp) if stamp.seconds() <= joined_s => KeepRule::UntilReopened(stamp),
+                Some(_) => KeepRule::default(),
+                None => self.rule,
+            },
             rule => rule,
         };
         let is_closed = slots.is_closed();
@@ -74,6 +79,12 @@ impl Closing {
             }
             KeepRule::UntilReopened(_) | KeepRule::Always | KeepRule::WhileFollowed => false,
             KeepRule::Never => is_closed,
+        };
+        let rule = match closing_stamp {
+            Some(stamp) if rule == KeepRule::IfFirstShownClosed && is_closed && !is_leaving => {
+                KeepRule::UntilReopened(stamp)
+            }
+            _ => rule,
         };
         Self {
             rule,
