@@ -37,7 +37,11 @@ pub fn update_closing(
     let earlier = staging.state.replica_set().closings().get_closing(board);
     let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
     if let Some(slots) = staging.state.boards().get(&board) {
-        closing = closing.follow_board(slots, staging.flushed().boards().get(&board));
+        let earlier_slots = staging.flushed().boards().get(&board);
+        let was_open = earlier_slots.is_some_and(|earlier| !earlier.is_closed());
+        // A first copy that arrives closed is kept, whatever has preceded its closing.
+        let reopening_stamp = earlier_slots.and_then(|_| staging.state.find_reopening_stamp(board));
+        closing = closing.follow_board(slots, was_open, reopening_stamp);
     }
     if closing == earlier { Ok(()) } else { staging.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
 }

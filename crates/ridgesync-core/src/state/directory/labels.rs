@@ -256,6 +256,13 @@ impl State {
         }
     }
 
+    /// The stamp of the latest reopening in the label of `board` that counts.
+    pub fn find_reopening_stamp(&self, board: BoardId) -> Option<Stamp> {
+        self.list_counted_updates(board)
+            .find(|update| update.value == LabelValue::Closed(false))
+            .map(|update| update.stamp)
+    }
+
     /// Those of `boards` whose labels have creation entries, none of which is visible. A write there would follow none, so its
     /// creator could repeat the request and take the board for empty. A revoked creator never shows such a write.
     pub fn select_uncreated_boards(&self, boards: &BoardSet) -> BoardSet {

@@ -51,18 +51,25 @@ pub(crate) struct AutomaticLeave {
 pub(crate) struct Closings(OrdMap<BoardId, Closing>);
 
 impl Closing {
-    /// The value once the board shows `slots`. `earlier_slots` are those that it has shown until now.
-    pub fn follow_board(self, slots: &BoardState, earlier_slots: Option<&BoardState>) -> Self {
-        let mut was_open = earlier_slots.is_some_and(|earlier| !earlier.is_closed());
+    /// The value once the board shows `slots`. `was_open` is whether it has been shown open until now. `reopening_stamp`
+    /// is that of the latest reopening in its label, which `slots` lack if a closing has followed it.
+    pub fn follow_board(
+        self,
+        slots: &BoardState,
+        mut was_open: bool,
+        reopening_stamp: Option<Stamp>,
+    ) -> Self {
         let closing_stamp =
             slots.list_updates().find(|(_, update)| update.closed == Some(true)).map(|(stamp, _)| stamp);
         let is_reopened_after = |closed_stamp| {
             slots.list_updates().any(|(stamp, update)| update.closed == Some(false) && stamp > closed_stamp)
         };
         let rule = match self.rule {
-            KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => {
-                // The next closing can arrive together with the reopening.
-                was_open = earlier_slots.is_some();
+            KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => KeepRule::default(),
+            KeepRule::UntilReopened(stamp)
+                if Some(stamp) < reopening_stamp && reopening_stamp < closing_stamp =>
+            {
+                was_open = true;
                 KeepRule::default()
             }
             KeepRule::JoinedAt(joined_s) => match closing_stamp {
@@ -80,10 +87,9 @@ impl Closing {
             KeepRule::UntilReopened(_) | KeepRule::Always | KeepRule::WhileFollowed => false,
             KeepRule::Never => is_closed,
         };
-        let rule = match closing_stamp {
-            Some(stamp) if rule == KeepRule::IfFirstShownClosed && is_closed && !is_leaving => {
-                KeepRule::UntilReopened(stamp)
-            }
+        let rule = match (rule, closing_stamp) {
+            (KeepRule::IfFirstShownClosed, Some(stamp)) if !is_leaving => KeepRule::UntilReopened(stamp),
+            (KeepRule::UntilReopened(listed), Some(stamp)) => KeepRule::UntilReopened(stamp.max(listed)),
             _ => rule,
         };
         Self {
