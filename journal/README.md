@@ -201,6 +201,7 @@ Each has a file of its own.
 - [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
 - [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
 - [`attachment add` replaced an earlier file with the same name](bugs/0.7/attachment-replaces-file-with-same-name.md)
+- [An attachment without room was reported as not offered](bugs/0.7/attachment-without-room-seems-unoffered.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
 - [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
@@ -241,6 +242,7 @@ Each has a file of its own.
 - [A lost copy confirmed a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
+- [Files did not carry requests for attachments](bugs/0.7/files-drop-attachment-requests.md)
 - [`find` missed shown values and imported names](bugs/0.7/find-misses-shown-values.md)
 - [`fleet run` skipped its last checks, and succeeded](bugs/0.7/fleet-run-skips-checks.md)
 - [A follower behind a gateway never joins a reopened board](bugs/0.7/follower-behind-gateway-misses-reopening.md)
@@ -265,6 +267,7 @@ Each has a file of its own.
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
+- [A new bundle was called old, and an export omitted assignments silently](bugs/0.7/import-and-export-messages.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
 - [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
@@ -284,6 +287,7 @@ Each has a file of its own.
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
+- [A tablet's own file made its only copy `forwarded`](bugs/0.7/own-file-makes-attachment-forwarded.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
 - [A prepared archive had no log mirror](bugs/0.7/prepared-archive-lacks-log-mirror.md)
@@ -308,7 +312,9 @@ Each has a file of its own.
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
 - [A search missed an attachment's name](bugs/0.7/search-omits-shown-attachment-name.md)
+- [A tablet kept a board whose reopening and second closing arrived together](bugs/0.7/second-closing-in-one-meeting-keeps-board.md)
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
+- [Slow uploads made tablets redial again and again](bugs/0.7/slow-upload-causes-redials.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
 - [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
