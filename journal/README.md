@@ -217,6 +217,7 @@ Each has a file of its own.
 - [Closed event streams kept their descriptors for 30 s](bugs/0.7/closed-streams-exhaust-descriptors.md)
 - [A closing ended the relaying of its board's alerts](bugs/0.7/closing-ends-relaying-of-alerts.md)
 - [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
+- [A commit on a board that a recovery left at an older state hid a received write](bugs/0.7/commit-after-damaged-log-hides-past.md)
 - [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
 - [A commit after the loss of two files hid a received write](bugs/0.7/commit-hides-received-past.md)
 - [A commit on an archive waited seconds for the merge of an upload](bugs/0.7/commit-waits-for-merge.md)
@@ -226,6 +227,7 @@ Each has a file of its own.
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [A courier downloaded the transactions of its own boards twice](bugs/0.7/courier-downloads-own-boards-twice.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
+- [One damaged sector failed an archive's commits](bugs/0.7/damaged-sector-fails-archive-commits.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
 - [A link that was declared local got the encoding of an uplink](bugs/0.7/declared-local-link-gets-compact-encoding.md)
 - [A tablet left a closed board that it had just joined](bugs/0.7/default-join-leaves-closed-board.md)
@@ -278,9 +280,11 @@ Each has a file of its own.
 - [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
-- [The log mirror fills an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
+- [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
+- [A meeting during a backup left a tablet unable to write](bugs/0.7/meeting-during-backup-blocks-writes.md)
+- [A member that has heard of a withdrawal writes under the old key](bugs/0.7/member-writes-under-withdrawn-key.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
 - [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
@@ -288,10 +292,12 @@ Each has a file of its own.
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
 - [A tablet's own file made its only copy `forwarded`](bugs/0.7/own-file-makes-attachment-forwarded.md)
+- [An archive's page cache hid the damage that a backup had found](bugs/0.7/page-cache-hides-damage.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
 - [`peer list` showed unsaved options as saved](bugs/0.7/peer-list-shows-unsaved-options.md)
 - [A prepared archive had no log mirror](bugs/0.7/prepared-archive-lacks-log-mirror.md)
 - [A console test edited a row before its last move had arrived](bugs/0.7/query-view-test-edits-stale-row.md)
+- [A rebuild in memory ignored the cgroup's limit](bugs/0.7/rebuild-in-memory-ignores-cgroup.md)
 - [A rebuilt archive forgot the fleet](bugs/0.7/rebuilt-archive-forgets-fleet.md)
 - [A recovery evicted the alerts of the tablet's own boards](bugs/0.7/recovery-evicts-alert-of-joining-board.md)
 - [A recovery forgot `keep_closed`](bugs/0.7/recovery-forgets-closings.md)
@@ -307,6 +313,7 @@ Each has a file of its own.
 - [A retried `assignment set` undoes a later reassignment](bugs/0.7/retried-assignment-undoes-later-one.md)
 - [A retried creation gives a second board](bugs/0.7/retried-board-creation.md)
 - [A repeated draw inside a snapshot counted twice](bugs/0.7/retry-in-snapshot-counts-twice.md)
+- [The retry of a tablet that is then lost counts twice](bugs/0.7/retry-of-lost-tablet-counts-twice.md)
 - [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
