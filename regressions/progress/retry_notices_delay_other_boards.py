@@ -1,6 +1,6 @@
 """Expected: the repeated requests of one crew do not delay the edits of another (B9, B12).
-A restored device repeats 100 requests on a board that the tablet does not store. Their notices precede all
-transactions, and fill several windows of 30 kB. In the control the restored device repeats no request.
+A restored device repeats 100 requests on a board that the tablet does not store. In the faulty build their notices
+precede all transactions, and fill several windows of 30 kB. In the control the restored device repeats no request.
 """
 
 from support.api import read_count

@@ -12,4 +12,4 @@
 
 **Cost.** Where both sides have notices and those differ, about one more round trip for each factor of 256 in their number. Not measured on a real link.
 
-**Open.** The notices of other boards still precede a device's downloads: `progress/retry_notices_delay_other_boards`. The decision describes the design that was not built.
+The notices of other boards [no longer precede](retry-notices-delay-other-boards.md) a tablet's edits.

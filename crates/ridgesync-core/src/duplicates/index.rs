@@ -8,7 +8,7 @@ use foldhash::{HashMap, HashSet};
 use super::{ItemWrite, Redirection, RequestCopy, list_correction_hashes};
 use crate::entry::RequestHash;
 use crate::items::{Birth, BoardState, ItemKey, Slot};
-use crate::{BoardId, Dot, DotSet, Notice, Stamp};
+use crate::{BoardId, BoardSet, Dot, DotSet, Notice, Stamp};
 
 /// Of the copies in a cut, the least counts. The order is total, so no set of notices makes all of them void.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -313,8 +313,51 @@ impl CopyIndex {
 
     /// The writes that may name the item of `key` on `board`.
     pub(super) fn list_writes(&self, board: BoardId, key: ItemKey<'_>) -> impl Iterator<Item = &CopyWrite> {
-        let writes = self.writes_by_id.get(key.id).into_iter().flatten().chain(&self.writes_without_id);
-        writes.filter(move |write| write.item.may_name_item(board, key))
+        self.list_writes_with_id(board, key).chain(self.list_writes_without_id(board, key))
+    }
+
+    pub(super) fn list_writes_with_id(
+        &self,
+        board: BoardId,
+        key: ItemKey<'_>,
+    ) -> impl Iterator<Item = &CopyWrite> {
+        self.writes_by_id
+            .get(key.id)
+            .into_iter()
+            .flatten()
+            .filter(move |write| write.item.may_name_item(board, key))
+    }
+
+    pub(super) fn list_writes_without_id(
+        &self,
+        board: BoardId,
+        key: ItemKey<'_>,
+    ) -> impl Iterator<Item = &CopyWrite> {
+        self.writes_without_id.iter().filter(move |write| write.item.may_name_item(board, key))
+    }
+
+    /// The copies and redirections that have a slice on one of `boards`.
+    pub(super) fn list_dots_on_boards(&self, boards: &BoardSet) -> impl Iterator<Item = Dot> {
+        let has_slice = |copy: &RequestCopy| copy.boards.iter().any(|board| boards.contains(*board));
+        self.descriptions.iter().filter(move |(_, copies)| copies.iter().any(has_slice)).map(|(dot, _)| *dot)
+    }
+
+    /// Adds to `dots` the copies that cause their redirections, and all other copies of their requests.
+    pub(super) fn add_related_dots(&self, dots: &mut HashSet<Dot>) {
+        let redirections = self.redirections.iter().filter(|(id, _)| dots.contains(id));
+        let causes =
+            Vec::from_iter(redirections.filter_map(|(_, redirection)| redirection.get_copies()).flatten());
+        dots.extend(causes);
+        let mut previous_count = 0;
+        while std::mem::replace(&mut previous_count, dots.len()) != dots.len() {
+            for ranks in &self.groups {
+                if ranks.iter().any(|rank| dots.contains(&rank.dot)) {
+                    dots.extend(ranks.iter().map(|rank| rank.dot));
+                }
+            }
+            let originals = self.reissues.iter().filter(|(_, reissue)| dots.contains(reissue));
+            dots.extend(Vec::from_iter(originals.map(|(dot, _)| *dot)));
+        }
     }
 
     fn list_copies(&self, dots: &DotSet) -> impl Iterator<Item = &RequestCopy> {

@@ -11,6 +11,7 @@ mod index;
 mod lost_versions;
 mod notice;
 mod redirection;
+mod relevance;
 
 use std::collections::BTreeSet;
 
@@ -25,11 +26,12 @@ pub use self::lost_versions::LostVersions;
 pub use self::notice::{Notice, SignedNotice};
 pub use self::redirection::Redirection;
 pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
+pub(crate) use self::relevance::Relevance;
 use crate::items::{Birth, Effect, ItemKey, SliceOperation, find_wall_s, parse_slice};
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, EntryRef, Stamp};
 
-/// A copy that writes more items lists only their births. Every device receives each notice ahead of all entries.
+/// A copy that writes more items lists only their births. Every device receives and keeps each notice.
 const MAX_LISTED_ID_COUNT: usize = 64;
 
 /// What a device must know of an entry to exclude it. It may never receive that entry, but only moves that copied from it.

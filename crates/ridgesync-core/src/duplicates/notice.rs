@@ -1,4 +1,4 @@
-//! Orders of the fleet's operator, and reports of repeated requests and lost versions. They travel outside the causal order, first in every meeting.
+//! Orders of the fleet's operator, and reports of repeated requests and lost versions. They travel outside the causal order, before the data that they concern.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -91,6 +91,16 @@ impl Notice {
 
     pub(crate) fn get_copies(&self) -> Option<&[RequestCopy]> {
         if let Self::Duplicates { copies } = self { Some(copies) } else { None }
+    }
+
+    /// The copies that it concerns, if it is about a repeated request.
+    pub(crate) fn list_copy_dots(&self) -> Option<Vec<Dot>> {
+        match self {
+            Self::Duplicates { copies } => Some(copies.iter().map(RequestCopy::get_dot).collect()),
+            Self::ProvenRetry { dot } | Self::RequestExtension { dot, .. } => Some(vec![*dot]),
+            Self::Redirection(redirection) => redirection.get_copies().map(Vec::from),
+            _ => None,
+        }
     }
 
     /// Whether a device with `write_offs` acts on it.

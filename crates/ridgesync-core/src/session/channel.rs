@@ -12,6 +12,7 @@ use super::hub::Registration;
 use super::lexicons::SessionLexicons;
 use super::lifecycle::Lifecycle;
 use super::link::Link;
+use super::notices::PostponedNotices;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
 use super::work::{Work, WorkPermit};
@@ -115,6 +116,7 @@ pub(super) struct Channel {
     pub sets: Sets,
     pub clocks: ClockReadings,
     pub bounds: BoundsExchange,
+    pub postponed_notices: PostponedNotices,
     /// Whether `sets` has been given a writer table.
     has_table: bool,
     pub encoding: Encoding,
@@ -151,6 +153,7 @@ impl Channel {
             sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
             clocks: ClockReadings::default(),
             bounds: BoundsExchange::default(),
+            postponed_notices: PostponedNotices::default(),
             has_table: false,
             encoding,
             codec,

@@ -15,7 +15,7 @@ use super::fetch::{CrewRole, Fetch};
 use super::lexicons::LexiconExchange;
 use super::lifecycle::{Lifecycle, LifecycleEvent};
 use super::mover_names::MoverNames;
-use super::notices::NoticeExchange;
+use super::notices::{NoticeExchange, poll_postponed_notices};
 use super::opening::Opening;
 use super::peer_messages::{
     deliver_peer_boards, observe_request, receive_inventory, record_copies, record_first_copies,
@@ -393,6 +393,7 @@ impl Components {
             self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
+            poll_postponed_notices(self.serve.is_catch_up_open(), inputs, &self.peer, &mut self.channel);
             self.poll_directory(inputs)?;
             self.poll_lexicons(inputs);
             self.movers.poll_names(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
@@ -606,6 +607,7 @@ impl Components {
             && self.reports.is_settled(inputs)
             && self.alerts.is_settled(inputs)
             && self.lexicons.is_settled()
+            && channel.postponed_notices.is_empty()
             && self.movers.is_settled();
         channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
         if is_synced

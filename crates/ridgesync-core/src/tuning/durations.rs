@@ -169,6 +169,8 @@ define_durations! {
 define_durations! {
     /// How long a sender postpones and orders responses.
     ServeDurations {
+        /// Notices of other boards wait this long after the peer's inventory for a request on its active boards.
+        catch_up_request_timeout_ms = 2_000, 0..=10_000;
         /// A response of relay data that waits for memory checks this often.
         memory_check_interval_ms = 1_500, 100..=5_000;
         /// A response that has held its entries for this long waits for its link, so no other waits for its memory.

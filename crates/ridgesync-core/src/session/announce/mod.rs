@@ -112,7 +112,10 @@ impl Announce {
         self.check_crew_boards(inputs, peer, channel);
         self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
-        if serve.postpones_announcements() || (!inputs.config.is_live && channel.lifecycle.is_complete()) {
+        if serve.postpones_announcements()
+            || !channel.postponed_notices.is_empty()
+            || (!inputs.config.is_live && channel.lifecycle.is_complete())
+        {
             return Ok(());
         }
         if self.describe_queue(inputs.view).is_waiting {

@@ -1,14 +1,18 @@
-//! Gives the peer the notices that it lacks. They precede everything that is built from the same view.
+//! Gives the peer the notices that it lacks. They precede everything that is built from the same view, except for those that are
+//! [`postponed`].
 //!
 //! If the digests in `Hello` differ, [`reconciliation`] finds out which those are. A notice is sent as soon as the lower keys are
 //! settled, and a long frame resumes. So each short meeting stores progress, and the next one skips that.
 
+mod postponed;
 mod reconciliation;
 
 use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 
+pub(super) use self::postponed::{PostponedNotices, poll_postponed_notices, send_required_notices};
+use self::postponed::{queue_notices, send_postponed_notices};
 pub(super) use self::reconciliation::NoticeRanges;
 #[cfg(test)]
 pub(super) use self::reconciliation::{KeyRange, RangeStatement};
@@ -25,6 +29,9 @@ const MAX_PLAIN_LENGTH: usize = 1 << 10;
 /// The most bytes of reports that are compressed together.
 const MAX_BATCH_LENGTH: usize = 16 << 10;
 
+/// A comparison stores no progress. Once notices have waited for this many bytes of this side's turns, none is postponed any more.
+const MAX_COMPARISON_LENGTH: u64 = 1536;
+
 /// The two lowest bits of a digest, which tell whether the notices fit in one `Message::Notices`. Without notices it is 0.
 const FEW_NOTICES: u64 = 1;
 const MANY_NOTICES: u64 = 2;
@@ -36,6 +43,10 @@ pub(super) struct NoticeExchange {
     /// Those that the peer has sent since.
     received: BTreeSet<Notice>,
     has_compared_digests: bool,
+    has_opened: bool,
+    has_sent_notices: bool,
+    /// The bytes of the turns that postponed notices have waited for.
+    comparison_length: u64,
     reconciliation: Option<Reconciliation>,
     /// The peer's last turn, until the next poll.
     peer_ranges: Option<NoticeRanges>,
@@ -44,8 +55,7 @@ pub(super) struct NoticeExchange {
 impl NoticeExchange {
     pub fn new(inputs: &Inputs<'_>) -> Self {
         let notices = inputs.state.notices().all();
-        let has_few = notices.len() <= inputs.get_tuning().max_unsummarized_notice_count
-            && notices.values().map(measure_notice).sum::<usize>() <= MAX_PLAIN_LENGTH;
+        let has_few = are_few(notices.values(), inputs);
         let hash = u64::from(compute_hash(&Vec::from_iter(notices.keys())) as u32);
         let size = if has_few { FEW_NOTICES } else { MANY_NOTICES };
         Self {
@@ -53,6 +63,9 @@ impl NoticeExchange {
             settled: notices.clone(),
             received: BTreeSet::new(),
             has_compared_digests: false,
+            has_opened: false,
+            has_sent_notices: false,
+            comparison_length: 0,
             reconciliation: None,
             peer_ranges: None,
         }
@@ -106,9 +119,19 @@ impl NoticeExchange {
         }
         if let Some(reconciliation) = &mut self.reconciliation {
             let Some(ranges) = self.peer_ranges.take() else { return false };
-            let turn = reconciliation.answer_ranges(ranges, !self.received.is_empty());
+            let turn =
+                reconciliation.answer_ranges(ranges, self.has_sent_notices || !self.received.is_empty());
+            let start_offset = channel.get_output_offset();
             turn.answer.into_iter().for_each(|answer| channel.send(Message::NoticeRanges(answer)));
-            send_notices(&turn.due, peer, channel);
+            let end_offset = channel.get_output_offset();
+            queue_notices(turn.due, peer, channel);
+            if !channel.postponed_notices.is_empty() {
+                self.comparison_length += end_offset - start_offset;
+            }
+            if self.comparison_length > MAX_COMPARISON_LENGTH || inputs.config.is_peer_archive {
+                send_postponed_notices(peer, channel);
+            }
+            self.has_sent_notices |= channel.get_output_offset() > end_offset;
             if !turn.is_last {
                 return false;
             }
@@ -120,12 +143,26 @@ impl NoticeExchange {
             let mut due =
                 Vec::from_iter(notices.values().filter(|signed| !is_known(&signed.notice)).cloned());
             due.sort_by_cached_key(|signed| compute_key(&signed.notice));
-            send_notices(&due, peer, channel);
+            match self.has_opened {
+                true => send_notices(&due, peer, channel),
+                false => queue_notices(due, peer, channel),
+            }
             self.settled = notices.clone();
+        }
+        if !std::mem::replace(&mut self.has_opened, true)
+            && (inputs.config.is_peer_archive || are_few(channel.postponed_notices.iter(), inputs))
+        {
+            send_postponed_notices(peer, channel);
         }
         self.received.clear();
         true
     }
+}
+
+/// Whether `notices` fit in one `Message::Notices`.
+fn are_few<'a>(notices: impl ExactSizeIterator<Item = &'a SignedNotice>, inputs: &Inputs<'_>) -> bool {
+    notices.len() <= inputs.get_tuning().max_unsummarized_notice_count
+        && notices.map(measure_notice).sum::<usize>() <= MAX_PLAIN_LENGTH
 }
 
 fn measure_notice(signed: &SignedNotice) -> usize {

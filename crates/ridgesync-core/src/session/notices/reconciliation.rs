@@ -15,6 +15,10 @@ use crate::{Notice, SignedNotice};
 const HASH_BIT_COUNT: u8 = 60;
 const CLASS_COUNT: u64 = 5;
 
+/// For a repeated request, this many of those are a hash of a writer. So the notices of one restore have a range of their own,
+/// which a peer with those of other restores compares in one step.
+const WRITER_BIT_COUNT: u8 = 8;
+
 /// A range is split into two to the power of this many buckets.
 const BUCKET_BIT_COUNT: u8 = 4;
 const BUCKET_COUNT: usize = 1 << BUCKET_BIT_COUNT;
@@ -66,7 +70,6 @@ pub(super) struct Reconciliation {
     differing_ranges: BTreeMap<u64, KeyRange>,
     /// The indices of the `notices` that the peer lacks, and that wait for a lower range.
     due_indices: BTreeSet<usize>,
-    has_sent_notices: bool,
     max_turn_length: usize,
     max_listed_count: usize,
 }
@@ -79,7 +82,6 @@ impl Reconciliation {
             notices,
             differing_ranges: BTreeMap::new(),
             due_indices: BTreeSet::new(),
-            has_sent_notices: false,
             max_turn_length: TURN_LENGTHS.0,
             max_listed_count,
         }
@@ -92,8 +94,8 @@ impl Reconciliation {
         NoticeRanges { statements, ..NoticeRanges::default() }
     }
 
-    /// Answers the peer's valid turn.
-    pub fn answer_ranges(&mut self, peer_ranges: NoticeRanges, has_received_notices: bool) -> Turn {
+    /// Answers the peer's valid turn. `has_progressed` is true once either side has sent notices.
+    pub fn answer_ranges(&mut self, peer_ranges: NoticeRanges, has_progressed: bool) -> Turn {
         let mut answer = NoticeRanges::default();
         for key in &peer_ranges.missing_keys {
             self.due_indices.extend(self.find_indices(KeyRange { prefix: *key, shift: 0 }));
@@ -104,7 +106,7 @@ impl Reconciliation {
                 RangeStatement::Keys(keys) => answer.missing_keys.extend(self.compare_keys(*range, keys)),
             }
         }
-        if self.has_sent_notices || has_received_notices {
+        if has_progressed {
             self.max_turn_length = TURN_LENGTHS.1.min(2 * self.max_turn_length);
         }
         let own_open_key = self.differing_ranges.keys().next().copied();
@@ -122,7 +124,6 @@ impl Reconciliation {
         let settled_count = self.notices.partition_point(|(key, _)| open_key.is_none_or(|open| *key < open));
         let waiting = self.due_indices.split_off(&settled_count);
         let due = std::mem::replace(&mut self.due_indices, waiting);
-        self.has_sent_notices |= !due.is_empty();
         Turn {
             answer: (peer_ranges.needs_answer() || answer.needs_answer()).then_some(answer),
             due: due.into_iter().map(|index| self.notices[index].1.clone()).collect(),
@@ -209,5 +210,12 @@ pub(super) fn compute_key(notice: &Notice) -> u64 {
         Notice::ProvenRetry { .. } => 3,
         _ => 4,
     };
-    class << HASH_BIT_COUNT | compute_hash(notice) >> (u64::BITS - u32::from(HASH_BIT_COUNT))
+    let hash = match notice.list_copy_dots().and_then(|dots| dots.last().copied()) {
+        Some(dot) => {
+            compute_hash(&dot.writer) & !(u64::MAX >> WRITER_BIT_COUNT)
+                | compute_hash(notice) >> WRITER_BIT_COUNT
+        }
+        None => compute_hash(notice),
+    };
+    class << HASH_BIT_COUNT | hash >> (u64::BITS - u32::from(HASH_BIT_COUNT))
 }

@@ -80,6 +80,11 @@ impl Serve {
         self.replies.is_empty()
     }
 
+    /// Whether a request on the peer's active boards is open.
+    pub fn is_catch_up_open(&self) -> bool {
+        self.replies.contains_key(&ACTIVE)
+    }
+
     pub fn is_serving_urgent(&self) -> bool {
         self.replies.keys().next().is_some_and(|stream| stream.is_urgent())
     }
@@ -267,6 +272,9 @@ impl Serve {
         peer: &Peer,
         channel: &mut Channel,
     ) -> Result<bool, StoreError> {
+        if stream != ACTIVE && self.is_catch_up_open() && !channel.postponed_notices.is_empty() {
+            return Ok(false);
+        }
         // A plan leaves out the entries of the more urgent ones, and must not take the memory that those wait for.
         let follows_unplanned =
             self.replies.range(..stream).any(|(earlier, reply)| *earlier != REFILL && !reply.is_planned());

@@ -19,6 +19,7 @@ use crate::session::chunks::{choose_split_length, split_response};
 use crate::session::config::SessionError;
 use crate::session::hub::Reservation;
 use crate::session::names::{encode_names, encode_renames};
+use crate::session::notices::send_required_notices;
 use crate::session::streams::UNARCHIVED;
 use crate::session::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use crate::session::work::{PendingWork, Work};
@@ -204,6 +205,7 @@ impl Reply {
     ) -> Result<(), StoreError> {
         if let (Some(Request::CatchUp(request)), Some(wait)) = (&self.request, &mut self.repair_wait) {
             for response in wait.poll_share(request, inputs, peer, channel)? {
+                send_required_notices(None, inputs, peer, channel)?;
                 let parts = split_response(response, choose_split_length(None, false), &peer.partial_frames);
                 self.queue_responses(parts, SentCounts::default());
             }
@@ -283,6 +285,7 @@ impl Reply {
         if report_private_boards(request, state.directory().private_boards(), channel) {
             return Ok(false);
         }
+        send_required_notices(Some(request), inputs, peer, channel)?;
         if matches!(request, Request::CatchUp(_) | Request::Snapshots(_)) {
             channel.send_time_context(inputs, Some(peer));
         }
