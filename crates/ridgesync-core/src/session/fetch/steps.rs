@@ -91,12 +91,13 @@ impl StepReceiver {
         }
         let mut summary = None;
         if let Some((heads, stamp)) = step.heads {
-            let dominated = if self.delivered.is_empty() {
+            let heads = decode_heads(&heads, &cut)?;
+            let dominated = if heads.is_empty() {
                 DotSet::new()
             } else {
                 self.delivered_on_scope.union(&self.dependencies)
             };
-            summary = Some(HeadSummary { dominated, heads: decode_heads(&heads, &cut)?, stamp });
+            summary = Some(HeadSummary { dominated, heads, stamp });
         }
         let base = std::mem::replace(&mut self.previous_cut, cut.clone());
         // Otherwise every added entry is whole, and a walk reaches the cut.

@@ -4,6 +4,7 @@ mod backlog;
 mod catch_up;
 mod couriers;
 mod entries;
+mod heads;
 mod memory;
 mod plan;
 mod queue_rank;
