@@ -77,3 +77,10 @@ docs/guarantees.md promises 3,000.
 
 - The rule is a trade: a courier that stores X and Y does not carry a large backlog on X from a peer that lacks Y.
 - The limit of 3,000 applies to each sender, and not to unarchived entries. So 5,000 is a measured result and not a bound.
+
+## Why unarchived transactions have no bound
+
+This holds for any format. Tablet T stores boards A and B, and its mate M only A. M has shown a transaction on A that follows an archived one on B, which neither has. M commits n
+transactions on A, meets T, and is destroyed. T then meets an archive. *Saved* requires that T has stored all n, since that is the only chain. *Causal* forbids T to show any
+before the archive. So T holds back n transactions, and n is limited only by M's writes. A fixed limit would have to break one of the two promises. None of them waits for an item that T
+does not store. The bugs of the archived limit are in [hold-back-exceeds-limit](../bugs/0.7/hold-back-exceeds-limit.md).

@@ -81,6 +81,8 @@ pub enum Delivery {
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
     Expired(DotSet),
+    /// The neighborhood's history above this cut fills the relay budget, so the earlier one counts as evicted.
+    Truncated(DotSet),
     /// What is still arriving from a peer. It counts for 30 seconds at most. A host delivers [`Download::Idle`] when
     /// a session may have ended within a response.
     Download(DeviceId, Download),

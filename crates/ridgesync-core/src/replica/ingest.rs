@@ -19,7 +19,7 @@ use super::tasks::future_stamps::learn_bounds;
 use super::tasks::gateway::drop_gateway_boards;
 use super::tasks::joins::join_unserved_boards;
 use super::tasks::refills::{pin_entries, publish_refill_request};
-use super::tasks::retention::learn_archive_clock;
+use super::tasks::retention::{learn_archive_clock, trim_to_active_boards};
 use super::tasks::snapshots::stage_snapshots;
 use super::tasks::transfers::stage_transfer_piece;
 use super::tasks::write_offs::apply_write_offs;
@@ -133,6 +133,14 @@ fn ingest_delivery(
             false => Ok(()),
         },
         Delivery::Expired(cut) => staging.record(RetentionEvent::ExpiryLearned(Cut::find_within(cut))),
+        Delivery::Truncated(cut) => {
+            let cut = Cut::find_within(cut).meet(&state.find_evictable());
+            if state.retention().has_history_within(&cut) {
+                trim_to_active_boards(staging, &cut)
+            } else {
+                Ok(())
+            }
+        }
         Delivery::Download(peer, download) => {
             let timeout_ms = state.settings().tuning.replica.download_timeout_ms;
             staging.downloads.record_download(peer, download, timeout_ms, now);
@@ -228,7 +236,7 @@ fn admit_entries(
             )?;
         }
         let (state, mut relay_bytes) = (&staging.state, staging.state.budget().count_relay_bytes());
-        let mut undelivered_bytes = 0;
+        let (mut undelivered_bytes, offered_count) = (0, entries.len());
         entries.retain(|entry| {
             let (byte_count, is_delivered) =
                 (state.budget().count_foreign_bytes(entry.as_ref()), delivered.contains(entry.dot));
@@ -239,7 +247,7 @@ fn admit_entries(
             undelivered_bytes += if fits && !is_delivered { byte_count } else { 0 };
             fits || byte_count == 0
         });
-        if is_displacing {
+        if is_displacing || entries.len() < offered_count {
             measure_undelivered_bytes(staging)?;
             staging
                 .state

@@ -33,6 +33,11 @@ impl State {
         cuts.fold(from.clone(), |joined, cut| joined.join(cut))
     }
 
+    /// The visible cut with the complete steps that have not been applied yet. Their entries lack no causal past.
+    pub fn join_complete_steps(&self) -> Cut {
+        self.join_known_cuts(self.visible(), &self.find_covered(self.active()))
+    }
+
     /// The archived cut at the start of the latest run of known cuts that is within `covered` or `known`, and adds to
     /// `known`.
     pub fn find_cut_after_gap(&self, covered: &DotSet, known: &DotSet) -> Option<Cut> {

@@ -1,5 +1,6 @@
 //! The answers to "has my edit left?", "how fresh am I?" and "what is held back, and for what?".
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -28,7 +29,7 @@ pub struct ReplicaStatus {
     /// The part of `held_back_count` that is known to be archived. Only that part has a limit.
     #[serde(default)]
     pub archived_held_back_count: u64,
-    /// Transactions on active boards in a step whose download has not finished.
+    /// Transactions on active boards in the steps of a download that has not been applied.
     pub partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
     pub blocked: Vec<BlockedTransaction>,
@@ -231,11 +232,13 @@ impl View {
         let stored = state.log().collect_stored_dots().difference(state.visible()).difference(orphans);
         let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
         let rebase_dots = state.snapshot_needs().collect_rebase_dots();
+        let complete_steps = LazyCell::new(|| state.join_complete_steps());
         store.scan_dots(&stored, &mut |entry| {
             if state.role().is_gateway() || !state.replica_set().active_filter().is_touched_by(entry) {
                 return;
             }
             if rebase_dots.contains(entry.dot)
+                || (state.role().is_tablet() && complete_steps.contains(entry.dot))
                 || (!entry.is_whole() && !state.list_cuts().any(|cut| cut.contains(entry.dot)))
             {
                 partial_step_count += 1;

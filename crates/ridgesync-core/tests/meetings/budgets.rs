@@ -1,5 +1,8 @@
 //! Chains of relays whose budgets are full.
 
+mod downloads;
+mod hold_back;
+
 use rand::Rng;
 use ridgesync_core::Dot;
 use serde_json::json;

@@ -3,6 +3,7 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use ridgesync_core::items::Operation;
+use ridgesync_core::store::Store;
 use ridgesync_core::{DeviceId, ProtocolPath, Replica, ReplicaConfig, Work};
 use serde_json::json;
 
@@ -263,4 +264,27 @@ fn compressed_records_keep_the_dictionary_valid_after_their_later_boards_are_lef
         }
         assert!(compressed_count > 0, "seed {seed}");
     }
+}
+
+#[test]
+fn a_transfer_survives_the_eviction_of_an_entry_that_was_shown_since_its_request() {
+    let mut network = Network::new(create_backlog(40), ARCHIVE);
+    let (tablet, mate) = (3, 5);
+    network.dial_archive(tablet);
+    network.links[0].allow_listener_work(None);
+    network.run_for(5_000);
+    let late = network.fleet.add(mate, "A");
+    [tablet, ARCHIVE].into_iter().for_each(|receiver| network.fleet.copy_entry(late, mate, receiver));
+    // A node's sessions read the log of a later view than theirs.
+    let mut store = network.fleet.replicas[tablet].store().clone();
+    store.remove_dots(&[late].into_iter().collect()).unwrap();
+    network.links[0].dialer_store = Some(store);
+    network.links[0].allow_listener_work(Some(Work::RelayData));
+    network.run_until(400, |network| {
+        let path_count = network.hubs[ARCHIVE].get_path_count(ProtocolPath::TransferStarted);
+        path_count > 0 && network.links[0].get_dialer_progress().expected_entries > 0
+    });
+    network.links[0].dialer_store = None;
+    network.complete_meetings();
+    assert_current(&network.fleet, tablet);
 }

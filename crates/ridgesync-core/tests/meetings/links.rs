@@ -44,6 +44,8 @@ pub struct Link {
     pub bytes_per_tick: Option<usize>,
     /// The listener's responses read this store instead of its replica's.
     pub listener_store: Option<MemoryStore>,
+    /// The dialer receives with this store instead of its replica's.
+    pub dialer_store: Option<MemoryStore>,
 }
 
 impl Link {
@@ -113,6 +115,7 @@ impl Network {
             is_stalled: false,
             bytes_per_tick: (round_trip_ms < TICK_MS).then_some(WIFI_BYTES_PER_TICK),
             listener_store: None,
+            dialer_store: None,
         });
     }
 
@@ -149,9 +152,9 @@ impl Network {
                     let input: Vec<u8> = link.in_flight[side].drain(..length).collect();
                     link.byte_count += length;
                     if length > 0 {
-                        session
-                            .receive(&input, &Context { view: &replica.view(), store: replica.store(), now })
-                            .unwrap();
+                        let store =
+                            link.dialer_store.as_ref().filter(|_| side == 0).unwrap_or(replica.store());
+                        session.receive(&input, &Context { view: &replica.view(), store, now }).unwrap();
                     }
                     let mut output = Some(Vec::new());
                     while let Some(bytes) = output {

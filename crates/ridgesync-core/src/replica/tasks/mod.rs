@@ -28,7 +28,7 @@ pub mod transfers;
 pub mod visible_cut;
 pub mod write_offs;
 
-use self::backlog::limit_backlog;
+use self::backlog::BacklogLimit;
 use self::barriers::write_barrier;
 use self::cached_values::CacheExpiry;
 use self::closed_boards::{apply_board_updates, leave_closed_boards};
@@ -120,6 +120,7 @@ pub struct Tasks {
     move_check: MoveCheck,
     slot_expiry: SlotExpiry,
     cache_expiry: CacheExpiry,
+    backlog_limit: BacklogLimit,
 }
 
 impl Tasks {
@@ -148,6 +149,7 @@ impl Tasks {
         }
         // Only now is it known which snapshots this device still needs, and which it keeps for others.
         staging.downloads.record_idle_step();
+        self.backlog_limit.run_postponed_check(staging, now)?;
         publish_join_request(staging, now)?;
         measure_cached_boards(staging);
         drop_unneeded_snapshots(staging, now.wall_s)?;
@@ -185,7 +187,7 @@ impl Tasks {
         // Eviction.
         enforce_relay_budget(staging)?;
         make_room_for_history(staging, wall_s)?;
-        limit_backlog(staging, now)?;
+        self.backlog_limit.run_check(staging, now)?;
         release_transient_state(staging, wall_s)?;
         // Repairs precede the expiry of the values that they read.
         while repair_slots(staging, &mut self.repair, now)? {}
@@ -215,6 +217,7 @@ impl Tasks {
             move_check: MoveCheck::default(),
             slot_expiry: SlotExpiry::default(),
             cache_expiry: CacheExpiry::default(),
+            backlog_limit: BacklogLimit::default(),
         }
     }
 

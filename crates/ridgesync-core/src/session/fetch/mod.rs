@@ -355,6 +355,7 @@ impl Fetch {
             renewed_news_count: peer.news_count,
             renewed_demand: demand.clone(),
             demand,
+            truncated_cut: previous.map(|round| round.truncated_cut.clone()).unwrap_or_default(),
             ..Round::default()
         };
         if index == RELAY {
@@ -625,6 +626,7 @@ impl Fetch {
             (round.is_listed, round.next_listing_ms) = (false, None);
         }
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
+        round.truncated_cut.insert_all(&open.outcome.truncated_cut);
         let has_new_data = match &open.request {
             // Pieces that the replica has dropped again would be asked for without end.
             Request::Snapshots(request) => {

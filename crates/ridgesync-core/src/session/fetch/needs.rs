@@ -57,6 +57,8 @@ pub struct Round {
     pub served_boards: BoardSet,
     /// If `served_boards` are those of the previous round: the peer's archived cut, which [`ARCHIVED`] is expected to bring.
     pub expected_cut: Option<DotSet>,
+    /// The history that responses on [`NEIGHBORHOOD`] have omitted in this round or an earlier one.
+    pub truncated_cut: DotSet,
     /// The scopes of the requests on [`GAPS`].
     pub gap_scopes: Vec<BoardSet>,
     /// The boards that this round or an earlier one has asked for on [`REPLACING_HISTORY`].

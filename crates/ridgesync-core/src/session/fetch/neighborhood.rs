@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::needs::{MAX_REQUEST_COUNT, RequestContext};
+use super::relay_requests::count_evictable_budget_bytes;
 use crate::session::channel::Inputs;
 use crate::session::wire::{CatchUp, Purpose, Request, Stream};
 use crate::{BoardSet, Cut, DotSet};
+
+/// A response may exceed the relay budget by about what an uplink carries until the next eviction, so that a full relay
+/// passes recent history on.
+const MAX_EXCESS_BYTES: u64 = 1 << 20;
 
 /// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs the entries
 /// of the cut `floor`.
@@ -48,7 +53,13 @@ pub fn request_neighborhood(
     } else {
         Vec::new()
     };
-    let purpose = Purpose::Neighborhood { surplus_counts, backlog_limit: state.get_backlog_limit() };
+    // A connected crew takes the history as it arrives, and so do a gateway's tablets.
+    let byte_limit = match stream.is_urgent() || state.role().is_gateway() {
+        true => u64::MAX,
+        false => count_evictable_budget_bytes(state).saturating_add(MAX_EXCESS_BYTES),
+    };
+    let purpose =
+        Purpose::Neighborhood { surplus_counts, backlog_limit: state.get_backlog_limit(), byte_limit };
     Some(Request::CatchUp(CatchUp {
         scope: boards.into(),
         from: from.into(),

@@ -45,6 +45,8 @@ pub struct Outcome {
     /// Whether the rest of the response is discarded, since a frame could not be decoded or another archive was first.
     is_discarded: bool,
     pub is_stale: bool,
+    /// The history that the response omits, since it exceeds the relay budget.
+    pub truncated_cut: DotSet,
     /// The cut that the complete response reaches, and the boards that it serves.
     pub reached: Option<(DotSet, BoardSet)>,
 }
@@ -159,6 +161,10 @@ impl OpenStream {
                 } else {
                     channel.deliveries.push(Delivery::Expired(cut.set));
                 }
+            }
+            (Response::Truncated(cut), Request::CatchUp(_), Receiver::None) => {
+                self.outcome.truncated_cut = cut.set.clone();
+                channel.deliveries.push(Delivery::Truncated(cut.set));
             }
             (Response::Steps(steps), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, steps.entry_count, channel);

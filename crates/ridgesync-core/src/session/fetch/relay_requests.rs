@@ -38,7 +38,14 @@ pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Opt
         }
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
-            request_undelivered_entries(state, unarchived.difference(state.retention().relay_floor()))
+            let dots = unarchived.difference(state.retention().relay_floor());
+            // The peer may not know which of them are archived.
+            request_undelivered_entries(state, dots).map(|request| match request {
+                Request::Entries(entries) => {
+                    Request::Entries(Entries { backlog_limit: state.get_backlog_limit(), ..entries })
+                }
+                other => other,
+            })
         }
         // Earlier streams make some of these entries unnecessary, and measure the link.
         ARCHIVED if round.is_due(stream) && is_link_idle => request_archived_entries(context, inventory),
@@ -54,7 +61,9 @@ pub fn create_relay_request(stream: Stream, context: &RequestContext<'_>) -> Opt
                 .intersection(&inventory.archived);
             request_undelivered_entries(state, dots)
         }
-        NEIGHBORHOOD => request_neighborhood(stream, &select_neighborhood(context)?, &DotSet::new(), context),
+        NEIGHBORHOOD => {
+            request_neighborhood(stream, &select_neighborhood(context)?, &round.truncated_cut, context)
+        }
         CARRIED_SNAPSHOTS => {
             let requested = state.relay().neighborhood().list_foreign_requests(config.peer);
             request_gateway_boards(context, &requested)
@@ -82,8 +91,8 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
     let dots = Some(dots.difference(state.whole()).difference(state.relay().oversized_dots()))
         .filter(|dots| !dots.is_empty())?;
-    let (byte_limit, reserve_bytes) =
-        (state.budget().count_claimable_bytes(), state.budget().get_relay_reserve_bytes());
+    let byte_limit = state.budget().count_claimable_bytes().min(count_evictable_budget_bytes(state));
+    let reserve_bytes = state.budget().get_relay_reserve_bytes();
     let can_displace_refill =
         || !dots.is_subset(state.archived()) && !state.budget().collect_carried_refill_dots().is_empty();
     let can_displace = byte_limit < reserve_bytes
@@ -92,6 +101,11 @@ fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
         .then(|| request_entries(dots.difference(state.custody().upstream_dots()), reserve_bytes))
         .flatten()
         .or_else(|| request_entries(dots, byte_limit))
+}
+
+/// The part of the relay budget that entries on their way to an archive leave. No eviction frees more.
+pub fn count_evictable_budget_bytes(state: &State) -> u64 {
+    state.settings().relay_budget_bytes.saturating_sub(state.relay().undelivered_bytes())
 }
 
 fn request_names(context: &RequestContext<'_>, inventory: &Inventory) -> Option<Request> {

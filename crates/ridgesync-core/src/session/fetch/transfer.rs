@@ -47,7 +47,8 @@ impl TransferReceiver {
         if let Some(shared) = &header.shared {
             let overlap;
             (overlap, dictionary) =
-                read_overlap(&sets.base.difference(&shared.base), &sets.scope, state, inputs)?;
+                read_overlap(&sets.base.difference(&shared.base), &sets.scope, state, inputs)?
+                    .ok_or(DecodeError::Malformed("a shared transfer repeats entries that the log lacks"))?;
             overlaps.push(overlap);
         }
         // The archive can have got entries that this device has committed or received since the request.
@@ -55,8 +56,10 @@ impl TransferReceiver {
         if start == SlotPosition::default()
             && (1..=MAX_LATE_COUNT).contains(&late.count_dots())
             && late.is_subset(inputs.state.whole())
+            // The log can have evicted them since this view.
+            && let Some((overlap, _)) = read_overlap(&late, &sets.scope, inputs.state, inputs)?
         {
-            overlaps.push(read_overlap(&late, &sets.scope, inputs.state, inputs)?.0);
+            overlaps.push(overlap);
             sets.base = sets.base.union(&late).into();
         }
         let (scope, shown) = header
@@ -140,21 +143,22 @@ impl TransferReceiver {
     }
 }
 
-/// The overlap on `scope` of the entries `dots`, which `state` shows, and the dictionary for it.
+/// The overlap on `scope` of the entries `dots`, which `state` shows, and the dictionary for it. `None` unless the log has
+/// them whole.
 fn read_overlap(
     dots: &DotSet,
     scope: &BoardSet,
     state: &State,
     inputs: &Inputs<'_>,
-) -> Result<(Overlap, BoardMap), SessionError> {
+) -> Result<Option<(Overlap, BoardMap)>, SessionError> {
     let mut entries = Vec::new();
     inputs.store.scan_dots(dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
     if entries.len() as u64 != dots.count_dots() || !dots.is_subset(state.visible()) {
-        return Err(DecodeError::Malformed("a transfer repeats entries that the log lacks").into());
+        return Ok(None);
     }
     entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
     // The scope can have boards of the crew, to which this device forwards the transfer.
     let mut boards = state.boards().clone();
     scope.iter().for_each(|board| _ = boards.entry(board).or_default());
-    Ok(Overlap::new(&entries, &boards))
+    Ok(Some(Overlap::new(&entries, &boards)))
 }

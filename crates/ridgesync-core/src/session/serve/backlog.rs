@@ -16,13 +16,17 @@ const SCAN_DOT_COUNT: u32 = 16_384;
 pub struct Backlog<'a> {
     inputs: Inputs<'a>,
     peer: &'a Peer,
+    /// The entries that either side knows to be archived.
+    archived: DotSet,
     /// The most that the peer takes.
     limit: u64,
 }
 
 impl<'a> Backlog<'a> {
     pub fn new(inputs: Inputs<'a>, peer: &'a Peer, limit: u32) -> Self {
-        Self { inputs, peer, limit: limit.into() }
+        let own = inputs.state.archived().to_dots();
+        let archived = peer.inventory.iter().fold(own, |own, inventory| own.union(&inventory.archived));
+        Self { inputs, peer, archived, limit: limit.into() }
     }
 
     /// `boards` without the peer's active ones, if the backlog is too large.
@@ -34,7 +38,7 @@ impl<'a> Backlog<'a> {
 
     /// `dots` without the backlog, if that is too large.
     pub fn restrict_entries(&self, dots: DotSet) -> Result<DotSet, StoreError> {
-        if dots.intersection(self.inputs.state.archived()).is_subset(&self.peer.visible) {
+        if dots.intersection(&self.archived).is_subset(&self.peer.visible) {
             return Ok(dots);
         }
         Ok(dots.difference(&self.find_excess(u64::MAX)?))
@@ -44,7 +48,7 @@ impl<'a> Backlog<'a> {
     /// after more than `search_limit` entries of it.
     fn find_excess(&self, search_limit: u64) -> Result<DotSet, StoreError> {
         let Inputs { state, store, hub, .. } = self.inputs;
-        let candidates = state.archived().difference(&self.peer.visible);
+        let candidates = self.archived.difference(&self.peer.visible);
         // An archive can serve every board, so the peer's next request makes its backlog visible.
         if state.role().is_archive() || self.peer.active.is_empty() || candidates.count_dots() <= self.limit {
             return Ok(DotSet::new());

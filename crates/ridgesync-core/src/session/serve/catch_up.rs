@@ -9,6 +9,7 @@ use super::shared_transfer::{Membership, encode_transfer, send_transfer};
 use super::source::Source;
 use super::steps::StepSource;
 use super::transfer::{Receivers, TransferSource};
+use super::truncation::find_truncated_cut;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::wire::{CatchUp, Response, Transfer};
@@ -104,6 +105,11 @@ fn plan_own_reply<'a>(
         let mut plan = Plan::new(inputs, (plan.request, plan.limit), peer)?;
         plan.omit_aged_history();
         return plan_own_reply(plan, memory, peer, channel);
+    }
+    if let Some(cut) = find_truncated_cut(&plan, &selection, peer)? {
+        opening.push(Response::Truncated(cut.clone().into()));
+        (plan.target, plan.base) = (plan.target.union(&cut), cut);
+        selection = plan.select_entries(archived, &skipped, false)?;
     }
     let may_transfer = min_count.is_some_and(|count| selection.headers.len() >= count as usize);
     let uses_boards =

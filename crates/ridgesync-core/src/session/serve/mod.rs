@@ -19,6 +19,7 @@ mod snapshots;
 mod source;
 mod steps;
 mod transfer;
+mod truncation;
 mod upload_wait;
 
 use std::collections::BTreeMap;

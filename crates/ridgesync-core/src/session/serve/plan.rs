@@ -357,7 +357,7 @@ impl<'a> Plan<'a> {
     /// Narrows the scope of a neighborhood request to the boards on which this device is furthest ahead.
     fn choose_scope(&mut self, peer: &Peer) -> Result<(), StoreError> {
         let state = self.inputs.state;
-        if let Purpose::Neighborhood { surplus_counts, backlog_limit } = &self.request.purpose {
+        if let Purpose::Neighborhood { surplus_counts, backlog_limit, .. } = &self.request.purpose {
             let classes = list_leading_classes(state, &self.scope, &self.collect_known(), surplus_counts);
             let allowed =
                 Backlog::new(self.inputs, peer, *backlog_limit).restrict_boards(&collect_boards(&classes))?;
@@ -402,7 +402,7 @@ impl<'a> Plan<'a> {
 
     /// The entries of `dots`, with at least their slices on the boards of `filter` and those that
     /// `find_omitted_boards` needs.
-    fn read_history(&self, dots: &DotSet, filter: &BoardFilter) -> Result<History, StoreError> {
+    pub fn read_history(&self, dots: &DotSet, filter: &BoardFilter) -> Result<History, StoreError> {
         let Inputs { state, store, hub, .. } = self.inputs;
         let is_shared = state.role().is_archive()
             && hub.get_path_count(ProtocolPath::LongCatchUp) >= MIN_SHARING_CATCH_UP_COUNT;

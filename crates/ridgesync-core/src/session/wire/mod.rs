@@ -369,6 +369,8 @@ pub(super) enum Purpose {
         surplus_counts: Vec<u64>,
         /// See [`Entries::backlog_limit`].
         backlog_limit: u32,
+        /// The most bytes of entries outside the requester's active boards. A longer response omits the oldest.
+        byte_limit: u64,
     },
 }
 
@@ -453,6 +455,8 @@ pub(super) enum Response {
     Slices(Slices),
     /// Opens an archive's shares of its repairs, which precede `Steps` or `Transfer`. See [`Transfer::referenced_dots`].
     References(Vec<u8>),
+    /// The steps that follow start at this cut, since the earlier history exceeds the request's `byte_limit`.
+    Truncated(SetRef<DotSet>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -628,7 +632,7 @@ impl Response {
 
     fn visit_sets(&mut self, visitor: &mut impl SetVisitor) {
         match self {
-            Self::Stale(cut) => visitor.visit_cut(cut),
+            Self::Stale(cut) | Self::Truncated(cut) => visitor.visit_cut(cut),
             Self::Steps(steps) => {
                 visitor.visit_cut(&mut steps.base);
                 visitor.visit_boards(&mut steps.scope);

@@ -107,7 +107,7 @@ fn list_messages() -> Vec<Message> {
             resumption: Some((sets(), position.clone())),
         }))),
         catch_up(Purpose::Gaps),
-        catch_up(Purpose::Neighborhood { surplus_counts: vec![4], backlog_limit: 5 }),
+        catch_up(Purpose::Neighborhood { surplus_counts: vec![4], backlog_limit: 5, byte_limit: 6 }),
         request(Request::Snapshots(Snapshots {
             boards: refer(1),
             held_boards: refer(2),
@@ -241,6 +241,7 @@ fn list_messages() -> Vec<Message> {
         request(Request::Slices(Slices { scope: refer(1), dots: refer(2) })),
         respond(Response::Slices(Slices { scope: refer(1), dots: refer(2) })),
         respond(Response::References(bytes())),
+        respond(Response::Truncated(refer(1))),
         Message::Attachments(AttachmentMessage::Statement {
             offers: vec![crate::AttachmentOffer { id, length: 20, addition_id: 7, is_archived: true }],
             requests: vec![crate::AttachmentRequest { id, hop_count: 3 }],

@@ -22,9 +22,12 @@ pub(crate) struct LogIndex {
     /// The store's removal count when this state was flushed.
     #[serde(skip)]
     removal_count: u64,
-    /// The stored entries on the active boards that were not visible when they arrived. `None` until it is counted.
+    /// The stored entries on the active boards that were not visible when they arrived.
     #[serde(skip)]
-    backlog: Option<DotSet>,
+    backlog: DotSet,
+    /// Whether `backlog` has been counted since the start and since the last change of the active boards.
+    #[serde(skip)]
+    is_backlog_exact: bool,
     /// The largest cut that a walk of the log has reached. Its entries outside the visible cut are relay data.
     #[serde(skip)]
     walked_cut: Cut,
@@ -100,9 +103,12 @@ impl LogIndex {
         self.unindexed_requests = self.whole.clone();
     }
 
-    /// Forgets the backlog, since the active boards are now `active`.
+    /// Notes that the active boards are now `active`. The former backlog is an estimate until the next count.
     pub(super) fn reset_backlog(&mut self, active: &BoardSet) {
-        self.backlog = active.is_empty().then(DotSet::new);
+        self.is_backlog_exact = active.is_empty();
+        if active.is_empty() {
+            self.backlog = DotSet::new();
+        }
     }
 
     /// Forgets the removals of earlier runs, which a replay of the journal has repeated.
@@ -127,7 +133,7 @@ impl LogIndex {
     fn remove_dots(&mut self, dots: &DotSet) {
         self.whole = self.whole.difference(dots);
         self.coverage.remove_dots(dots);
-        self.backlog.iter_mut().for_each(|backlog| *backlog = backlog.difference(dots));
+        self.backlog = self.backlog.difference(dots);
         self.removed = self.removed.union(dots);
     }
 }
@@ -135,8 +141,7 @@ impl LogIndex {
 impl State {
     /// The archived entries on the active boards that are stored and not visible.
     pub fn collect_archived_backlog(&self) -> DotSet {
-        let backlog = self.log.backlog.clone().unwrap_or_default();
-        backlog.difference(self.visible()).intersection(self.archived())
+        self.log.backlog.difference(self.visible()).intersection(self.archived())
     }
 
     /// How many more archived entries this device would hold back.
@@ -150,22 +155,22 @@ impl State {
 
     /// Adds those of the newly stored `entries` that wait on an active board to the backlog.
     pub fn extend_backlog(&mut self, entries: &[Entry]) {
-        if let Some(backlog) = self.log.backlog.as_ref().filter(|_| !self.role.is_archive()) {
+        if !self.role.is_archive() {
             let filter = self.replica_set.active_filter();
             let waiting = entries.iter().filter(|entry| filter.is_touched_by(entry.as_ref()));
             let added: DotSet = waiting.map(|entry| entry.dot).collect();
-            self.log.backlog = Some(backlog.union(&added).difference(self.visible()));
+            self.log.backlog = self.log.backlog.union(&added).difference(self.visible());
         }
     }
 
     /// Finds the backlog in `store`, if the active boards have changed since it was counted.
     pub fn count_backlog(&mut self, store: &dyn StoreReader) -> Result<(), StoreError> {
-        if self.log.backlog.is_none() {
+        if !self.log.is_backlog_exact {
             let mut dots = Vec::new();
             store.scan_dots(&self.log.collect_stored_dots().difference(self.visible()), &mut |entry| {
                 dots.extend(self.replica_set.active_filter().is_touched_by(entry).then_some(entry.dot));
             })?;
-            self.log.backlog = Some(dots.into_iter().collect());
+            (self.log.backlog, self.log.is_backlog_exact) = (dots.into_iter().collect(), true);
         }
         Ok(())
     }
