@@ -71,7 +71,10 @@ pub fn confirm_joins(
         // A closing that is staged must still be judged by its date.
         update_closing(staging, board, None)?;
         if let KeepRule::JoinedAt(_) = staging.state.replica_set().closings().get_closing(board).rule {
-            update_closing(staging, board, Some(KeepRule::default()))?;
+            // A holder's open copy can still replace the snapshot that has brought this closing.
+            let closing = staging.state.find_closed_value(board).filter(|(_, is_closed)| *is_closed);
+            let rule = closing.map_or(KeepRule::default(), |(stamp, _)| KeepRule::UntilReopened(stamp));
+            update_closing(staging, board, Some(rule))?;
         }
     }
     Ok(())
