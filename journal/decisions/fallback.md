@@ -1,85 +1,61 @@
 # A complete fallback for blocked tablets
 
-> A blocked tablet would publish what it has, one source would answer with a bundle, and relays would carry that unread. It is designed and not built. Four open stalls wait for it.
+> A tablet without progress publishes its need, one source answers with a bundle, and relays carry that unread and in parts. It ends the stalls that came from ranking snapshots and from small relays.
 
-**Nothing here was measured, unless it says so.** The design was read from the code.
+[The internals](../../docs/internals/fallback.md) have the rules.
 
 ## The problem
 
 A relay keeps one snapshot of each board and ranks them, whereas a stale tablet needs a matching set. Each correction of that ranking has ended one stall, and [several](../bugs/joins.md#stale-holder-withholds-board-from-relay) have caused another.
-A bundle from one source always matches, and a relay needs no rule to choose among its parts.
+A relay also takes an entry or a snapshot only if it fits whole. A bundle from one source always matches, and a relay needs no rule to choose among its parts.
 
-## Why it is not built
+0.6.0 only [corrected the rules](relayed-requests.md), since the first design needed a store on disk, another in the simulator, and a host task.
 
-It needs a protocol beside the streams, a store on disk and in the simulator, and a host task that exports and imports. Its trigger competes with the catch-up of a returning fleet, which must be measured first.
-That was too large for 0.6.0. The existing rules were [corrected](relayed-requests.md) instead, which closed three of the seven cases that the design had addressed.
+## Options
 
-## What it can reuse
+The options in bold are built. A verdict without a number is by reasoning.
 
-| need | today |
-|---|---|
-| Write an answer | `View::export_bundle` and `list_exportable_boards`. They write only snapshots: no steps, and no base cut. |
-| Apply it | `BundleImport::decode` gives deliveries. `replica/bundles.rs` applies them from an undo point, and discards what does not fit. |
-| A protocol beside the streams, over a host's store | `session/attachments` |
-| A late trigger | `needs_rebase`, which `update_lag`, a relay floor or a peer's `Stale` sets |
-| Missing | Requests with cuts, *flows* (a bundle in transit), a signature on the body, a store for flows in the simulator, and steps in a bundle |
+| question | option | verdict |
+|---|---|---|
+| Where flows are stored | A store of the host, as for attachments | Each host needs code, and the simulator would not run it. |
+| | **In `State`, like carried snapshots** | The journal, roll-backs and all hosts come free. It bounds a bundle to 64 MiB, which each save point writes again. |
+| The source's authenticity | A signature, as in a file | Relays already pass entries and snapshots unsigned. |
+| | **A hash, and the host's check of the notices** | The import runs in a session, so its deliveries take the usual path. |
+| What a request says of the cut | The cut | 3 to 51 kB in a large fleet, in every session of every relay. |
+| | **Two counts and 16 dots** | A source can be wrong. That costs one bundle, and excludes it. |
+| Its carrier | A field of `JoinRequest` | A tablet that only lacks an entry has no such request, and naming the active boards there makes uplinks carry their history. |
+| | **Messages of its own** | A session without a request sends none. |
+| Several sources | One flow for each, in equal shares | Each holder's copy takes room and satellite bytes. |
+| | **The first bundle to arrive, and a timeout that doubles** | A source that is lost within a transfer costs four days. |
+| Which needs | Only stale tablets | A board or an entry above a relay's budget would still never pass. |
+| | **Also joins, and the unarchived past of a held-back entry** | |
+| The ranking of snapshots | Delete it | Bundles are not shared, so a crew would download a copy for each tablet. Several holders can also give what no single one has. |
+| | **Keep it as prefetching** | Its faults now only delay. |
 
-## Decisions
+## Measurements
 
-1. **Flows stay outside `State`, the journal and the relay log,** behind a trait `FlowStore`. All of it can be recomputed, so no store format changes. The logic is in the core, with a store in memory for the simulator.
-2. **Bundles are no attachments.** Those stop after three hops, wait until the device is current, are left to a leader, and are offered only when complete, so no small relay passes one.
-3. **Snapshots only, at first.** No new code then changes a board. After 8 days snapshots were measured at 1,951 kB, against 493 kB for a state transfer, so the trigger must be late.
-4. **The source signs the body.** A body has no checksum, and its `is_archive` pins entries and records a meeting. A flow's bytes are the unencrypted file, and `Node::import_bundle` checks its signer, role and revocations.
-5. **The host exports and imports on a task of its own,** never in a session's poll. That task must finish before the meeting is complete, or each direction costs a further meeting.
+The simulation of [60 tablets over 8 days](relayed-requests.md#bytes), without alerts. 27 bundles were imported, and no delay changed.
 
-## Records and rules
+| engine | all links | slow links, a day | catch-up, p50 |
+|---|--:|--:|--:|
+| Before | 181.67 MB | 420.65 kB | 2.50 s, 1.17 kB |
+| With the fallback | 182.45 MB | 423.22 kB | 2.50 s, 1.17 kB |
 
-```rust
-struct FallbackRequest {  // One per device. The highest (counter, hash) wins. Without boards it is closed.
-    device: DeviceId, counter: u64,
-    active: BoardSet, joining: BoardSet,
-    shown: Cut,           // visible ∩ archived
-    visible_hash: u64,    // tells that the requester has changed
-    age_s: u32,           // summed running time, as for alerts; it expires after 14 days without a renewal
-}
-struct FlowAck { requester: DeviceId, source: DeviceId, bundle_id: u64, byte_count: u64 }  // merged by maximum
-```
+A fleet of full size, and one with many stale tablets, were not measured.
 
-Acknowledgements are apart from the request, because `shown` takes 3 to 51 kB in a large fleet. `bundle_id` must exceed the acknowledged one and name its content, or a restored source reuses an id and two bodies mix.
+Round trips until the crew of `blocked_join_fills_small_gateway` is current. Its three bundles have about 130 kB, and a window of its uplink has 22 kB.
 
-| rule | condition |
-|---|---|
-| Open | A rebase or a join has outlasted two meetings, with or without news. Never while a direct meeting with an archive is still resuming. |
-| Answer | The source can export all active boards, shows `shown`, and adds archived entries or a joining board. Not while it has or carries an unacknowledged bundle for that requester. |
-| Answer a join alone | The source has a joining board, but not all active ones. The requester accepts it only if its log can bring it to the cut. |
-| Relay | Of each flow, one range from the acknowledged offset, in equal shares of at least 4 KiB. The next frame is from a random flow. Never left to a leader. |
-| Apply | At the last byte: import, and acknowledge whatever the outcome. After a discarded bundle, `counter` rises only if the requester's boards or cut have changed. Otherwise the same bundle repeats for ever. |
+| rules | round trips |
+|---|--:|
+| A request after three rounds. Parts get half of the link. | 23 |
+| Parts get seven eighths beside prefetched snapshots. With two or three rounds, and with or without counting staged bytes as progress | 15 to 18 |
+| A tablet that has twice seen news without entries waits one round. | 15 to 20 |
+| A relay reserves the room for the rest of a bundle. | 16 to 20 |
 
-## What remains
+**Wrong guess.** I took the trigger for the delay. A trace showed that the gateway fetched snapshots into the room that the next parts then claimed, and that parts kept out the few bytes of history, so a served tablet became stale again.
 
-Each step can land alone.
+## Open
 
-1. The records and rules as pure functions of a `View`, `FlowStore`, and the store in memory.
-2. An option of the export that omits alerts, other boards' labels, and the entries outside the snapshots' cut.
-3. The session's messages, sender and receiver.
-4. The node's store and its task.
-5. Flows in the simulator. Campaigns must deliver with all prefetching off, and a season's satellite bytes may rise by 5% at most.
-6. Steps or a state transfer in a bundle, and deleting the ranking of staged snapshots. The rebase stays, since the import uses it.
-
-| open case | expectation |
-|---|---|
-| `later_snapshot_in_relay_blocks_holder`, `stale_mate_passes_later_snapshot` | Steps 1 to 4. The holder can be stale itself, and must still export its boards. |
-| `blocked_join_fills_small_gateway`, `skewed_clock_keeps_crew_stale` | An eighth of the budget of 60 kB is too little. They need 118 kB in 15 round trips and 80 kB in 20, and 7.5 kB in each gives at most 112 and 150 kB before the trigger's delay. Flows must displace prefetch, up to three quarters. |
-
-## Risks
-
-| risk | answer |
-|---|---|
-| Bundles are not shared: a crew of 20 behind one relay takes 20 copies of about 2 MB. | Measure a shift change before step 3 lands. |
-| Every holder answers before it sees another's flow. | Two flows per requester in a relay. Prefer progress, and rotate after a discarded bundle, or ranking returns. |
-| Another path overtakes a bundle, which is then discarded. | The requester renews. That this ends is a [stated limit](delivery-limits.md#a-join-that-another-path-overtakes). |
-| An export is one buffer of up to 512 MiB, stored until it is acknowledged. | One at a time, with a bound on their sum. A full disk drops flows first. |
-| A flow could show a relay more of a restricted board than a carried snapshot does. | Not checked. |
-| A replayed bundle of an archive counts as a gateway's meeting, and its alerts do not age. | Step 2 omits the alerts. |
-| One damaged frame spoils a bundle, and only the requester notices. | A checksum for each frame on a relay's disk, and a new `counter` after a refusal. |
-| Many requests fill each short window. | The share and cursor of the join requests. |
+- No bundle combines the boards of several sources.
+- Each relay that knows a request downloads its bundle, until the closing arrives.
+- A bundle has snapshots, never steps or a state transfer.

@@ -1,5 +1,5 @@
 """Expected: a partitioned tablet gets a holder's edit through a relay (B2, R17).
-Open: it does not if the relay also carries a later snapshot of one board.
+0.6.0: it does not if the relay also carries a later snapshot of one board.
 """
 
 from support.api import read_count

@@ -1,5 +1,5 @@
 """Expected: a stale crew becomes current through small relays, whatever its clocks read (B2, G7).
-Open: with clocks that are 5 days ahead, it stays stale.
+0.6.0: with clocks that are 5 days ahead, it stays stale.
 """
 
 import time

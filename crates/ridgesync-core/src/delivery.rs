@@ -121,6 +121,8 @@ pub enum Delivery {
         /// Whether it is an archive.
         is_archive: bool,
     },
+    /// A blocked tablet's request, or bytes of the bundle that answers it.
+    Fallback(crate::state::FallbackDelivery),
     /// A device's report, with its profile unless the peer knows that this device has it.
     Report(Report, Option<Profile>),
     /// The peer has stored a report that this device carries.

@@ -15,6 +15,7 @@ use super::tasks::eviction::{
     evict_refill_entries, forget_relay_data, free_relay_budget, measure_undelivered_bytes,
     recount_undelivered_bytes,
 };
+use super::tasks::fallback::ingest_fallback_news;
 use super::tasks::future_stamps::learn_bounds;
 use super::tasks::gateway::drop_gateway_boards;
 use super::tasks::joins::join_unserved_boards;
@@ -191,6 +192,7 @@ fn ingest_delivery(
             confirm_active_joins(staging, peer)?;
             staging.record(FreshnessEvent::Met { peer, is_archive, wall_s })
         }
+        Delivery::Fallback(delivery) => ingest_fallback_news(staging, delivery.0, wall_s),
         Delivery::Report(report, profile) => learn_report(staging, report, profile, wall_s),
         Delivery::ReportConfirmed { report, is_archive, has_profile } => {
             confirm_report(staging, &report, is_archive, has_profile)
@@ -241,7 +243,7 @@ fn admit_entries(
             let (byte_count, is_delivered) =
                 (state.budget().count_foreign_bytes(entry.as_ref()), delivered.contains(entry.dot));
             // Cached boards and snapshots give way to an entry that an archive lacks.
-            let displaced_bytes = if is_delivered { 0 } else { state.relay().cached_bytes() };
+            let displaced_bytes = if is_delivered { 0 } else { state.budget().count_displaceable_bytes() };
             relay_bytes += byte_count;
             let fits = relay_bytes - displaced_bytes <= staging.state.settings().relay_budget_bytes;
             undelivered_bytes += if fits && !is_delivered { byte_count } else { 0 };

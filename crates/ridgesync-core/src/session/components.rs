@@ -11,6 +11,7 @@ use super::attachments::{Allowance, AttachmentExchange, settle_unread};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
+use super::fallback::FallbackExchange;
 use super::fetch::{CrewRole, Fetch};
 use super::lexicons::LexiconExchange;
 use super::lifecycle::{Lifecycle, LifecycleEvent};
@@ -45,6 +46,7 @@ pub(super) struct Components {
     unread_statement_count: u32,
     notices: NoticeExchange,
     lexicons: LexiconExchange,
+    fallback: FallbackExchange,
     pub crew: CrewRole,
     pub fetch: Fetch,
     /// The requests that wait for the leading part of an upload, and the view from which they were made.
@@ -93,6 +95,7 @@ impl Components {
             unread_statement_count: 0,
             notices,
             lexicons,
+            fallback: FallbackExchange::default(),
             crew: CrewRole::default(),
             fetch: Fetch::default(),
             unsent_requests: None,
@@ -159,6 +162,7 @@ impl Components {
                 Some(attachments) => attachments.receive_message(message, inputs, channel),
                 None => settle_unread(&message, &mut self.unread_statement_count, channel),
             },
+            Message::Fallback(message) => self.fallback.receive_message(message, inputs, channel)?,
             Message::Lexicon(message) => self.lexicons.receive_message(message, inputs, channel)?,
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
             Message::NoticeChunk(chunk) => {
@@ -381,6 +385,7 @@ impl Components {
         {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
+        self.fallback.poll_statements(&self.crew, inputs, channel);
         self.alerts.poll_own_scope(self.opening.has_sets, inputs, channel);
         if self.opening.has_sets {
             if may_fetch && !channel.lifecycle.is_serving_only() && self.unsent_requests.is_none() {
@@ -392,7 +397,9 @@ impl Components {
             }
             self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
             self.poll_announcements(inputs)?;
-            self.poll_responses(inputs)?;
+            if !self.fallback.poll_flows(&self.serve, inputs, &self.peer, &mut self.channel) {
+                self.poll_responses(inputs)?;
+            }
             poll_postponed_notices(self.serve.is_catch_up_open(), inputs, &self.peer, &mut self.channel);
             self.poll_directory(inputs)?;
             self.poll_lexicons(inputs);
@@ -600,10 +607,10 @@ impl Components {
         if self.fetch.has_caught_up() || self.crew.is_served_by_leader(inputs, &self.peer) {
             channel.lifecycle.apply_event(LifecycleEvent::BoardsCurrent);
         }
-        let has_attachments_settled = self.poll_attachments(inputs);
+        let has_exchanges_settled = self.poll_attachments(inputs) && self.fallback.is_settled();
         let channel = &mut self.channel;
         let is_synced = self.fetch.is_synced(inputs, &self.peer)
-            && has_attachments_settled
+            && has_exchanges_settled
             && self.reports.is_settled(inputs)
             && self.alerts.is_settled(inputs)
             && self.lexicons.is_settled()
@@ -617,12 +624,13 @@ impl Components {
             self.reassembly.remove_unused_part(&mut channel.deliveries);
             channel.send(Message::Synced);
         }
-        if self.peer.is_synced && has_attachments_settled {
+        if self.peer.is_synced && has_exchanges_settled {
             channel.lifecycle.apply_event(LifecycleEvent::PeerSynced);
         }
         let is_busy = !channel.lifecycle.is_complete()
             || self.fetch.is_awaiting()
             || !self.serve.is_idle()
+            || !self.fallback.is_settled()
             || self.attachments.as_ref().is_some_and(AttachmentExchange::is_busy);
         channel.link.set_busy(is_busy, now.monotonic_ms);
     }

@@ -14,6 +14,7 @@ mod clocks;
 mod codec;
 mod components;
 mod config;
+mod fallback;
 mod fetch;
 mod frames;
 mod history;

@@ -77,7 +77,11 @@ pub(crate) use self::persistence::{
     read_versioned_state, take_value,
 };
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
-pub use self::relay::{DiskSpace, JoinRequest, RefillRequest};
+pub(crate) use self::relay::{
+    Blockage, BundleId, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion,
+    FallbackWait, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
+};
+pub use self::relay::{DiskSpace, FallbackDelivery, JoinRequest, RefillRequest};
 pub(crate) use self::relay::{Neighborhood, REFILL_RENEWAL_S, Relay, RelayEvent, VERIFICATION_HOP_COUNT};
 pub use self::remote_index::{ForeignWrites, KnownCut};
 pub(crate) use self::remote_index::{HeadSummary, RemoteEvent, RemoteIndex};

@@ -261,6 +261,10 @@ define_durations! {
         repair_delay_spread_s = 24 * 3_600, 1..=48 * 3_600;
         /// An open join request is renewed this often, so that relays keep it.
         join_renewal_s = 86_400, 600..=86_400;
+        /// A round of a blocked tablet's wait ends with an archive time that is this much later.
+        min_fallback_round_s = 300, 10..=3_600;
+        /// It also ends after this long, if the tablet has had a meeting.
+        max_fallback_round_s = 86_400, 3_600..=2 * 86_400;
         /// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
         refill_request_lifetime_s = 14 * 86_400, 7 * 86_400..=28 * 86_400;
         /// An archive replaces a holder that it has not met for this long. That device may have been restored or

@@ -57,6 +57,8 @@ pub struct Tuning {
     pub lexicon: TrainingLimits,
     /// The most alerts that a tablet stores. Its limit for acknowledgements, and an archive's limits, are multiples of it.
     pub max_alert_count: usize,
+    /// A blocked tablet asks for a bundle after this many rounds without progress.
+    pub max_stalled_round_count: u8,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,
     /// The timers of a session as a whole.
@@ -98,6 +100,7 @@ impl Default for Tuning {
             min_lexicon_session_bytes: 32 << 10,
             lexicon: TrainingLimits::default(),
             max_alert_count: 4_096,
+            max_stalled_round_count: 3,
             link: LinkDurations::DEFAULT,
             meeting: MeetingDurations::DEFAULT,
             turns: TurnDurations::DEFAULT,
@@ -136,6 +139,7 @@ impl Tuning {
             max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
             min_lexicon_session_bytes: choose(31, [default.min_lexicon_session_bytes as usize, 0, 512])
                 as u64,
+            max_stalled_round_count: choose(25, [0, default.max_stalled_round_count.into(), 1]) as u8,
             lexicon: TrainingLimits {
                 min_token_count: 0,
                 part_word_count: choose(30, [16, default.lexicon.part_word_count, 128]),

@@ -12,6 +12,7 @@ pub mod closed_boards;
 pub mod due_slots;
 pub mod earlier_transactions;
 pub mod eviction;
+pub mod fallback;
 pub mod future_stamps;
 pub mod gateway;
 pub mod hidden_boards;
@@ -35,6 +36,7 @@ use self::closed_boards::{apply_board_updates, leave_closed_boards};
 use self::due_slots::repair_slots;
 use self::earlier_transactions::list_earlier_transactions;
 use self::eviction::{enforce_relay_budget, release_transient_state};
+use self::fallback::FallbackTrigger;
 use self::future_stamps::FutureStamps;
 use self::gateway::{measure_cached_boards, update_gateway_boards};
 use self::hidden_boards::leave_kept_boards;
@@ -121,6 +123,7 @@ pub struct Tasks {
     slot_expiry: SlotExpiry,
     cache_expiry: CacheExpiry,
     backlog_limit: BacklogLimit,
+    fallback: FallbackTrigger,
 }
 
 impl Tasks {
@@ -151,6 +154,7 @@ impl Tasks {
         staging.downloads.record_idle_step();
         self.backlog_limit.run_postponed_check(staging, now)?;
         publish_join_request(staging, now)?;
+        self.fallback.run_step(staging, now)?;
         measure_cached_boards(staging);
         drop_unneeded_snapshots(staging, now.wall_s)?;
         update_gateway_boards(staging, now)
@@ -218,6 +222,7 @@ impl Tasks {
             slot_expiry: SlotExpiry::default(),
             cache_expiry: CacheExpiry::default(),
             backlog_limit: BacklogLimit::default(),
+            fallback: FallbackTrigger::default(),
         }
     }
 

@@ -20,10 +20,25 @@ const MAX_RECEIVED_COUNT: usize = 128;
 
 const DAY_S: u64 = 86_400;
 
+/// The latest version of each request that the peer has sent or been sent. A full neighborhood evicts a closing first, and then
+/// takes the open request again. Only later versions are sent, or both would circulate for as long as the sessions last.
+#[derive(Default)]
+struct CarriedVersions(BTreeMap<DeviceId, Stamp>);
+
+impl CarriedVersions {
+    fn record_version(&mut self, device: DeviceId, version: Stamp) {
+        let latest = self.0.entry(device).or_insert(version);
+        *latest = version.max(*latest);
+    }
+
+    fn is_news(&self, device: DeviceId, version: Stamp) -> bool {
+        self.0.get(&device) < Some(&version)
+    }
+}
+
 #[derive(Default)]
 pub struct JoinRequestGossip {
-    /// The versions of the requests that the peer has sent or been sent.
-    versions: BTreeMap<DeviceId, Stamp>,
+    versions: CarriedVersions,
     /// A live peer's open requests, each with the time of its arrival. They are sent once, and a full neighborhood refuses or
     /// evicts them.
     received: BTreeMap<DeviceId, (JoinRequest, u64)>,
@@ -37,7 +52,7 @@ pub struct JoinRequestGossip {
 
 impl JoinRequestGossip {
     pub fn record_request(&mut self, request: &JoinRequest, inputs: &Inputs<'_>) {
-        self.versions.insert(request.device, request.version);
+        self.versions.record_version(request.device, request.version);
         if request.boards.is_empty() || !inputs.config.is_live {
             self.received.remove(&request.device);
             return;
@@ -87,8 +102,7 @@ impl JoinRequestGossip {
             MIN_SHARE_BYTES + channel.link.acked_bytes / SHARE_DIVISOR
         };
         let is_unsent = |(request, _): &&(JoinRequest, u64)| {
-            request.device != inputs.config.peer
-                && self.versions.get(&request.device) != Some(&request.version)
+            request.device != inputs.config.peer && self.versions.is_news(request.device, request.version)
         };
         let mut requests: Vec<_> = state.relay().neighborhood().requests.values().filter(is_unsent).collect();
         if let Some(cursor) = initial_cursor {
@@ -102,7 +116,7 @@ impl JoinRequestGossip {
             }
             let start_length = channel.output.len();
             channel.send(create_message(request, inputs.now.wall_s.saturating_sub(*arrival_s), state));
-            self.versions.insert(request.device, request.version);
+            self.versions.record_version(request.device, request.version);
             if is_foreign {
                 last_device = Some(request.device);
                 self.sent_bytes += (channel.output.len() - start_length) as u64;
@@ -168,5 +182,19 @@ impl From<wire::JoinRequest> for JoinRequest {
             joining_boards: joining_boards.set,
             wait_s,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_session_sends_no_version_below_one_that_it_has_carried() {
+        let (device, open) = (DeviceId(1), Stamp::default());
+        let (mut versions, closed) = (CarriedVersions::default(), open.successor());
+        [closed, open].into_iter().for_each(|version| versions.record_version(device, version));
+        let is_sent = [open, closed, closed.successor()].map(|version| versions.is_news(device, version));
+        assert_eq!(is_sent, [false, false, true]);
     }
 }

@@ -9,6 +9,7 @@ use crate::codec::{PieceSplitter, SlotPosition, encode_bulk, encode_bulk_piece};
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::stamp_bounds::{BoundedCut, StampBounds};
 use crate::session::bounds::collect_bounds;
+use crate::session::channel::Inputs;
 use crate::session::hub::Hub;
 use crate::session::names::encode_names;
 use crate::session::sets::encode_heads;
@@ -74,14 +75,17 @@ impl View {
 
     /// The boards of which a bundle can have a snapshot, a gateway's hidden ones included.
     pub fn list_exportable_boards(&self) -> BoardSet {
-        let state = &self.0;
-        let unusable =
-            state.select_unshareable_boards(state.active()).union(state.directory().private_boards());
+        self.select_exportable_boards(self.0.active())
+    }
+
+    pub(crate) fn select_exportable_boards(&self, boards: &BoardSet) -> BoardSet {
+        let (state, shown) = (&self.0, boards.intersection(self.0.active()));
+        let unusable = state.select_unshareable_boards(&shown).union(state.directory().private_boards());
         let is_exact = |board: &BoardId| {
             let piece = [state.create_piece(*board, 0)];
             state.find_served_defect(*board, BoardSource::Shown, &piece).is_none()
         };
-        state.active().difference(&unusable).iter().filter(is_exact).collect()
+        shown.difference(&unusable).iter().filter(is_exact).collect()
     }
 
     /// A bundle with the notices, the alerts, the labels, the unarchived and the requested entries, and snapshots of `boards`.
@@ -110,12 +114,8 @@ impl View {
         header.reply_target = reply_target.map(ReplyTarget::encode);
         writer.write_record(Record::Header(Box::new(header)));
         let alert_count = writer.write_alerts(state);
-        let named = state.directory().boards().difference(state.directory().private_boards());
-        for response in encode_names(state, &named) {
-            if let Response::Names(bytes) = response {
-                writer.write_record(Record::Labels(&bytes));
-            }
-        }
+        writer
+            .write_labels(state, &state.directory().boards().difference(state.directory().private_boards()));
         let unarchived = state.whole().difference(state.archived());
         let mut transaction_count = writer.write_entries(store, &unarchived, MAX_BUNDLE_LENGTH)?;
         writer.write_slots(state, boards);
@@ -138,6 +138,24 @@ impl View {
     }
 }
 
+/// A bundle for one blocked tablet: the notices, the entries `dots`, and the labels and snapshots of the exportable `boards`.
+pub(in crate::session) fn export_answer(
+    boards: &BoardSet,
+    dots: &DotSet,
+    inputs: &Inputs<'_>,
+) -> Result<Vec<u8>, BundleError> {
+    let (Inputs { state, store, now, .. }, mut writer) = (*inputs, BundleWriter::default());
+    let mut header = create_header(state, store, boards, now)?;
+    header.archive_time = header.archive_time.map(|time| inputs.add_disconnection(time));
+    header.needed_boards = encode_set(&BoardSet::default(), &BoardSet::default());
+    writer.write_record(Record::Header(Box::new(header)));
+    writer.write_labels(state, &boards.intersection(state.directory().boards()));
+    writer.write_entries(store, dots, MAX_BUNDLE_LENGTH)?;
+    writer.write_slots(state, boards);
+    writer.write_record(Record::End);
+    if writer.is_too_long() { Err(BundleError::TooLong) } else { Ok(writer.output) }
+}
+
 #[derive(Default)]
 struct BundleWriter {
     output: Vec<u8>,
@@ -156,6 +174,14 @@ impl BundleWriter {
 
     fn write_record(&mut self, record: Record<'_>) {
         record.write(&mut self.output);
+    }
+
+    fn write_labels(&mut self, state: &State, boards: &BoardSet) {
+        for response in encode_names(state, boards) {
+            if let Response::Names(bytes) = response {
+                self.write_record(Record::Labels(&bytes));
+            }
+        }
     }
 
     /// Returns the number of alerts.

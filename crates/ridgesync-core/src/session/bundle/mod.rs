@@ -9,6 +9,7 @@ mod format;
 mod import;
 
 pub use self::custody::ReplyTarget;
+pub(super) use self::export::export_answer;
 pub use self::export::{BundleContents, BundleError};
 pub use self::format::MAX_BUNDLE_LENGTH;
 pub use self::import::{BundleImport, BundleOutcome};

@@ -68,6 +68,8 @@ define_paths! {
     RepairsDeferred = "repairs_deferred",
     /// Relay data was left out, since the peer would hold too much of it back.
     BacklogWithheld = "backlog_withheld",
+    /// A blocked tablet imported a bundle that relays had carried.
+    FallbackImported = "fallback_imported",
     /// Entries were requested for an archive that has lost them.
     RefillCarried = "refill_carried",
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use super::attachments::AttachmentMessage;
+use super::fallback::FallbackMessage;
 use super::lexicons::LexiconMessage;
 use super::link::DeclaredClass;
 use super::notices::NoticeRanges;
@@ -31,7 +32,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 45;
+const MESSAGE_KIND_COUNT: u64 = 46;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -140,6 +141,8 @@ pub(super) enum Message {
     CopiesStored(Vec<u8>),
     /// A part of a list of notices under zstd. It needs no base.
     NoticeChunk(Chunk),
+    /// Needs no base.
+    Fallback(FallbackMessage),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

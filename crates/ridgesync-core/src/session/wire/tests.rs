@@ -4,13 +4,16 @@ use super::*;
 use crate::items::BoardUpdate;
 use crate::items::bound_rows::{Row, TaskHash};
 use crate::session::alerts::{Checkpoint, Tier};
+use crate::session::fallback::{FlowStatus, Statement};
 use crate::session::lexicons::Offer;
 use crate::session::notices::{KeyRange, RangeStatement};
+use crate::state::{BundleId, FallbackNeed, FallbackVersion, FlowPart};
 use crate::state::{Label, NameOrigin};
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
 /// The reports come last.
 fn list_messages() -> Vec<Message> {
+    let bundle = BundleId { source: DeviceId(10), length: 11, hash: 12 };
     fn refer<Set: Default>(id: u32) -> SetRef<Set> {
         SetRef { id, set: Set::default() }
     }
@@ -270,6 +273,26 @@ fn list_messages() -> Vec<Message> {
         Message::CopiesOffered(vec![1, 2]),
         Message::CopiesStored(vec![1, 2]),
         Message::NoticeChunk(Chunk { hash: 1, total_length: 2, offset: 0, bytes: bytes() }),
+        Message::Fallback(FallbackMessage::Statement(Box::new(Statement {
+            requester: DeviceId(1),
+            status: FlowStatus {
+                version: FallbackVersion { attempt: 2, ack: Some((bundle, 3)) },
+                is_open: true,
+                position: Some((bundle, 4)),
+                max_end: 5,
+            },
+            hop_count: 6,
+            lifetime_s: 7,
+            need: Some(FallbackNeed { shown_count: 8, excluded: vec![DeviceId(9)], ..Default::default() }),
+        }))),
+        Message::Fallback(FallbackMessage::Part(FlowPart {
+            requester: DeviceId(1),
+            attempt: 2,
+            bundle,
+            offset: 3,
+            bytes: bytes(),
+        })),
+        Message::Fallback(FallbackMessage::Settled(1)),
     ]
 }
 

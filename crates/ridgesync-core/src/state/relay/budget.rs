@@ -1,13 +1,13 @@
 //! What counts against the relay budget, and how much of it each kind of relay data may take.
 //!
-//! In descending priority, the kinds are entries on their way to an archive, boards and snapshots for other devices,
-//! and archived history. A request for one kind is limited only by the kinds above it (journal/decisions/relay-budget.md).
+//! In descending priority, the kinds are entries on their way to an archive, bundles for blocked tablets, boards and
+//! snapshots for other devices, and archived history. A request for one kind is limited only by the kinds above it (journal/decisions/relay-budget.md).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crate::state::State;
-use crate::{BoardId, BoardSet, Cut, DotSet, EntryRef};
+use crate::state::{FallbackRequest, State};
+use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet, EntryRef};
 
 /// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
 const MAX_CARRIED_BYTES: u64 = 32 << 20;
@@ -58,7 +58,50 @@ impl RelayBudget<'_> {
     /// The bytes that count against the relay budget.
     pub fn count_relay_bytes(&self) -> u64 {
         self.state.counters.foreign_bytes().saturating_sub(self.state.counters.custody_bytes())
-            + self.state.relay.cached_bytes()
+            + self.count_displaceable_bytes()
+    }
+
+    /// The cached boards and the relayed flows, which give way to an entry that an archive lacks.
+    pub fn count_displaceable_bytes(&self) -> u64 {
+        self.state.relay.cached_bytes()
+            + self.state.relay.fallback().count_flow_bytes(self.state.device, false)
+    }
+
+    /// The most bytes of one flow that this device relays. All open requests get the same.
+    pub fn get_flow_share(&self) -> u32 {
+        let requests = self.state.relay.fallback().requests().iter();
+        let open =
+            requests.filter(|(device, request)| **device != self.state.device && request.need.is_some());
+        let max_bytes = if self.state.role.is_archive() { 0 } else { self.count_unreserved_bytes() };
+        (max_bytes.min(MAX_CARRIED_BYTES) / open.count().max(1) as u64) as u32
+    }
+
+    /// The offset below which this device takes the bytes of a bundle for `requester`.
+    pub fn get_max_flow_end(&self, requester: DeviceId) -> u32 {
+        match self.state.relay.fallback().requests().get(&requester) {
+            Some(request) if request.need.is_none() => 0,
+            Some(_) if requester == self.state.device => u32::MAX,
+            Some(request) => request.version.get_acked_length().saturating_add(self.get_flow_share()),
+            None => 0,
+        }
+    }
+
+    /// The room for the rest of each bundle that this device relays. A snapshot that took it would soon be displaced.
+    fn count_reserved_flow_bytes(&self) -> u64 {
+        let (fallback, device, share) =
+            (self.state.relay.fallback(), self.state.device, self.get_flow_share());
+        let count_bytes = |(&requester, request): (&DeviceId, &FallbackRequest)| {
+            let (bundle, _) = fallback.get_position(requester)?;
+            let length = bundle.length.saturating_sub(request.version.get_acked_length());
+            (requester != device && bundle.source != device).then_some(u64::from(length.min(share)))
+        };
+        fallback.requests().iter().filter_map(count_bytes).sum()
+    }
+
+    /// The part of the budget that entries on their way to an archive neither use nor have in reserve.
+    fn count_unreserved_bytes(&self) -> u64 {
+        let excluded_bytes = self.get_relay_reserve_bytes().max(self.state.relay.undelivered_bytes());
+        self.state.settings.relay_budget_bytes.saturating_sub(excluded_bytes)
     }
 
     /// The unused part of the relay budget.
@@ -124,8 +167,7 @@ impl RelayBudget<'_> {
 
     /// The most bytes of boards and snapshots for other devices. Archived relay data makes room for them.
     pub fn get_max_cached_bytes(&self) -> u64 {
-        let excluded_bytes = self.get_relay_reserve_bytes().max(self.state.relay.undelivered_bytes());
-        let max_bytes = self.state.settings.relay_budget_bytes.saturating_sub(excluded_bytes);
+        let max_bytes = self.count_unreserved_bytes().saturating_sub(self.count_reserved_flow_bytes());
         if self.state.role.is_gateway() { max_bytes } else { max_bytes.min(MAX_CARRIED_BYTES) }
     }
 

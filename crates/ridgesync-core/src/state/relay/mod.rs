@@ -1,15 +1,23 @@
 //! What a device carries for others, and how much room that takes.
 
 mod budget;
+mod fallback;
 mod neighborhood;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use self::fallback::Fallback;
+pub use self::fallback::FallbackDelivery;
+pub(crate) use self::fallback::{
+    Blockage, BundleId, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion,
+    FallbackWait, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
+};
 use self::neighborhood::BoardsByDistance;
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::neighborhood::{Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT};
 use super::{State, StateImage};
+use crate::types::released_format::read_added_field;
 use crate::{DeviceId, DotSet, Entry, Stamp};
 
 /// History leaves this much of a disk free, or one part in [`FREE_DISK_DIVISOR`] if that is less.
@@ -37,6 +45,8 @@ pub(crate) struct Relay {
     join_request_version: Stamp,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     has_counted_foreign_bytes: bool,
+    #[serde(deserialize_with = "read_added_field")]
+    fallback: Fallback,
     /// When the neighborhood last grew, in Unix seconds.
     #[serde(skip)]
     neighbors_learned_s: u64,
@@ -79,6 +89,7 @@ pub(crate) enum RelayEvent {
         custody_bytes: u64,
         relay_bytes: u64,
     },
+    Fallback(FallbackEvent),
 }
 
 impl RelayEvent {
@@ -106,6 +117,7 @@ impl RelayEvent {
                 relay.has_counted_foreign_bytes = true;
                 state.reset_foreign_bytes(custody_bytes, relay_bytes);
             }
+            Self::Fallback(event) => relay.fallback.apply_event(event, state.device),
         }
     }
 }
@@ -113,6 +125,7 @@ impl RelayEvent {
 impl Relay {
     getters! {
         neighborhood: &Neighborhood,
+        fallback: &Fallback,
         refill_arrivals_s: &OrdMap<DeviceId, u64>,
         join_request_version: Stamp,
         has_counted_foreign_bytes: bool,
@@ -143,13 +156,20 @@ impl Relay {
     }
 
     pub(super) fn restart(&mut self) {
-        let Self { neighborhood, refill_arrivals_s, join_request_version, has_counted_foreign_bytes, .. } =
-            std::mem::take(self);
+        let Self {
+            neighborhood,
+            refill_arrivals_s,
+            join_request_version,
+            has_counted_foreign_bytes,
+            fallback,
+            ..
+        } = std::mem::take(self);
         *self = Self {
             neighborhood,
             refill_arrivals_s,
             join_request_version,
             has_counted_foreign_bytes,
+            fallback,
             ..Self::default()
         };
     }
