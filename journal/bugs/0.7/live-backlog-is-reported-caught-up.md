@@ -11,6 +11,6 @@ The status is current only without it. No backlog counts before the first catch-
 
 **Test.** `answers/live_backlog_is_reported_caught_up`, and `a_live_session_has_a_backlog_until_the_boards_show_it`.
 
-**Left.** A session knows of a backlog only when the response begins, one round trip after the announcement. A session that leaves the download to a leader or to another archive does not know of it.
+**Left.** A session knows of a backlog only when the response begins, one round trip after the announcement. A session that leaves the download to another has [its own fix](standby-session-is-current-during-backlog.md).
 
 **Cost.** None on the wire.

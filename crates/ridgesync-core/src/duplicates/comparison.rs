@@ -111,6 +111,7 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
             let written = content.fields.iter().filter(|field| operation.has_written(field, stamp));
             arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
         }
+        // The first commit can be from a release whose deletes have no writes.
         effect if effect.is_delete() => arguments.push(Argument::Delete),
         _ => {}
     }

@@ -179,18 +179,23 @@ impl<'a> Draft<'a> {
         Ok((!fields.is_empty() || !deltas.is_empty()).then_some(Effect::Update { fields, deltas }))
     }
 
-    /// The delete that writes `stamps`. It keeps the fields that the transaction has set, since a later move can win.
-    pub fn to_delete(&self, stamps: &WriteStamps<'_>) -> Effect<'a> {
+    /// The delete that writes `stamps`. It keeps the transaction's writes, since a later move or create can win.
+    pub fn to_delete(&self, stamps: &WriteStamps<'_>) -> Result<Effect<'a>, OperationError> {
+        if self.kind() == ItemKind::Supply {
+            return Ok(match self.to_update()? {
+                Some(Effect::Update { fields, deltas }) => Effect::Delete { is_supply: true, fields, deltas },
+                _ => Effect::new_delete(true),
+            });
+        }
         let written = self.content.fields.iter().filter(|field| field.stamp == self.stamp);
         let fields: SmallVec<_> = written
             .map(|field| StampedField::new(field.name, stamps.get_field_stamp(field.name), field.value))
             .collect();
-        let is_supply = self.kind() == ItemKind::Supply;
-        if is_supply || fields.is_empty() {
-            return Effect::Delete { is_supply };
+        if fields.is_empty() {
+            return Ok(Effect::new_delete(false));
         }
         let content = Content { created: self.content.created, fields, ..Content::default() };
-        Effect::Repair { content, locations: smallvec![Location::new(None, stamps.stamp)] }
+        Ok(Effect::Repair { content, locations: smallvec![Location::new(None, stamps.stamp)] })
     }
 
     /// The source half of the move to `board` of a new task, whose create writes `stamp` there.

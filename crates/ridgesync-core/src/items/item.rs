@@ -182,7 +182,9 @@ impl SlotData<'_> {
         let has_won = self.location().is_some_and(|key| (key.board, key.stamp) == (Some(board), stamp));
         operation.key() == self.key()
             && match &operation.effect {
-                Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas } => {
+                Effect::Create { fields, deltas, .. }
+                | Effect::Update { fields, deltas }
+                | Effect::Delete { fields, deltas, .. } => {
                     (has_won && matches!(operation.effect, Effect::Create { .. }))
                         || !deltas.is_empty()
                         || fields.iter().any(|field| shows_field(field.name, field.value))
@@ -190,7 +192,7 @@ impl SlotData<'_> {
                 Effect::MoveIn { content } => {
                     has_won || content.fields.iter().any(|field| shows_field(field.name, field.value))
                 }
-                Effect::MoveOut { .. } | Effect::Delete { .. } | Effect::Repair { .. } => false,
+                Effect::MoveOut { .. } | Effect::Repair { .. } => false,
             }
     }
 

@@ -210,7 +210,9 @@ impl<'a> SlotData<'a> {
             }
         }
         match &operation.effect {
-            Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas } => {
+            Effect::Create { fields, deltas, .. }
+            | Effect::Update { fields, deltas }
+            | Effect::Delete { fields, deltas, .. } => {
                 for &Amount { name, value } in deltas {
                     self.merge_counter(Counter {
                         name,

@@ -98,7 +98,7 @@ pub use restoration::{
 };
 pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};
 pub(crate) use sealed_text::select_repeated_part;
-pub use sealed_text::{SEALED_IDENTITY_LENGTH, SEALED_PREFIX};
+pub use sealed_text::{BoardCipher, SEALED_IDENTITY_LENGTH, SEALED_PREFIX};
 pub use slice::{
     Amount, Effect, FieldStamp, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids,
     validate_slice,

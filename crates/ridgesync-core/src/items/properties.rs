@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::board::strip_suffix;
 use super::limits::MAX_VALUE_LENGTH;
+use super::sealed_text::{BoardCipher, SEALED_PREFIX};
 use super::value::to_str;
 use super::{
     Birth, BoardState, CommitTime, Conflict, Content, Effect, Field, FieldStamp, SliceOperation, Slot,
@@ -35,6 +36,9 @@ const REQUESTED_ASSIGNMENT_FIELD: &[u8] = b"assignment";
 /// The hexadecimal digits of a fingerprint. The first half depends on an item's id, and the second on its values.
 const FINGERPRINT_LENGTH: usize = 12;
 const HALF_FINGERPRINT_BITS: usize = FINGERPRINT_LENGTH * 2;
+
+/// The digits in a sealed field. Sealing adds a third and a header.
+const MAX_SEALED_PART_LENGTH: usize = MAX_VALUE_LENGTH / 2;
 
 /// A change of a board's name, or of whether it is closed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,7 +75,17 @@ impl<'a> BoardUpdate<'a> {
 
     /// The slice that makes this update on a board whose state is `state`. Closing a closed board again repeats
     /// its fingerprints: the edits after the first closing stay listed, also if this beats a concurrent reopening.
-    pub(crate) fn build_slice(self, state: &BoardState, stamp: Stamp, wall_s: u64) -> Vec<u8> {
+    /// With a `cipher` they are those of the decrypted values, and are sealed.
+    pub(crate) fn build_slice(
+        self,
+        state: &BoardState,
+        cipher: Option<&dyn BoardCipher>,
+        stamp: Stamp,
+        wall_s: u64,
+    ) -> Vec<u8> {
+        let decrypted =
+            cipher.filter(|_| self.closed == Some(true)).map(|cipher| cipher.decrypt_board(state));
+        let state = decrypted.as_ref().unwrap_or(state);
         let fingerprints = match self.closed {
             Some(true) if state.is_closed() => encode_fingerprints(state.list_closed_fingerprints()),
             Some(true) => {
@@ -79,8 +93,14 @@ impl<'a> BoardUpdate<'a> {
             }
             _ => String::new(),
         };
-        let part_length = MAX_VALUE_LENGTH - MAX_VALUE_LENGTH % FINGERPRINT_LENGTH;
-        let mut parts: Vec<_> = fingerprints.as_bytes().chunks(part_length).map(ValueRef::Text).collect();
+        let max_length = if cipher.is_some() { MAX_SEALED_PART_LENGTH } else { MAX_VALUE_LENGTH };
+        let seal_part = |digits| {
+            cipher.map_or_else(|| to_str(digits).to_owned(), |cipher| cipher.seal_text(to_str(digits)))
+        };
+        let texts = Vec::from_iter(
+            fingerprints.as_bytes().chunks(max_length - max_length % FINGERPRINT_LENGTH).map(seal_part),
+        );
+        let mut parts = Vec::from_iter(texts.iter().map(|text| ValueRef::Text(text.as_bytes())));
         if self.closed.is_some() {
             parts.resize(parts.len().max(state.list_properties(FINGERPRINTS_PREFIX).count()), ValueRef::Null);
         }
@@ -237,7 +257,36 @@ impl BoardState {
     }
 
     /// The items of a closed board that differ from what the closer showed. It hashes every item.
-    pub(crate) fn list_edits_after_close(&self) -> Vec<(&Slot, Conflict)> {
+    ///
+    /// Sealed fingerprints need the `decrypted` copy of the board. Without it any item may differ, so all are listed, each with
+    /// the conflict that it would have.
+    pub(crate) fn list_edits_after_close(&self, decrypted: Option<&Self>) -> Vec<(&Slot, Conflict)> {
+        let edited = match decrypted {
+            _ if !self.has_fingerprint_text(|text| text.starts_with(SEALED_PREFIX.as_bytes())) => {
+                self.list_edited_slots()
+            }
+            // The key of the closing has not arrived.
+            Some(copy) if copy.has_fingerprint_text(|text| !text.iter().all(u8::is_ascii_hexdigit)) => {
+                Vec::new()
+            }
+            Some(copy) => {
+                copy.list_edited_slots().iter().filter_map(|slot| self.get_slot_by_key(slot.key())).collect()
+            }
+            None => self.slots().filter(|slot| slot.id_bytes() != PROPERTIES_ID).collect(),
+        };
+        let describe_edit = |slot: &Slot| Conflict::EditAfterClose {
+            item: slot.id().to_owned(),
+            version: if slot.is_located() { compute_fingerprint(&slot.with_suffix(false)) } else { 0 },
+        };
+        edited.into_iter().map(|slot| (slot, describe_edit(slot))).collect()
+    }
+
+    fn has_fingerprint_text(&self, is_match: impl Fn(&[u8]) -> bool) -> bool {
+        self.list_properties(FINGERPRINTS_PREFIX)
+            .any(|field| matches!(field.value, ValueRef::Text(text) if is_match(text)))
+    }
+
+    fn list_edited_slots(&self) -> Vec<&Slot> {
         let mut unmatched = HashCounts::from_iter(self.list_closed_fingerprints());
         let located = self.slots().filter(|slot| slot.is_located());
         let mut edited: Vec<_> =
@@ -251,11 +300,7 @@ impl BoardState {
             self.slots().filter(|slot| !slot.is_located() && slot.id_bytes() != PROPERTIES_ID).collect();
         others.sort_by_cached_key(|slot| slot.parse().location().map(|key| key.stamp));
         edited.extend(others.into_iter().rev().filter(|slot| removed.take_match(self, slot, hash_id)));
-        let describe_edit = |slot: &Slot| Conflict::EditAfterClose {
-            item: slot.id().to_owned(),
-            version: if slot.is_located() { compute_fingerprint(&slot.with_suffix(false)) } else { 0 },
-        };
-        edited.into_iter().map(|slot| (slot, describe_edit(slot))).collect()
+        edited
     }
 
     /// The fingerprints of the items that the closer showed.

@@ -378,7 +378,9 @@ pub(super) fn is_write_back(logged: &LoggedOperation<'_>) -> bool {
 pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
     let (stamp, operation) = (logged.stamp, &logged.operation);
     let written = match &operation.effect {
-        Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
+        Effect::Create { fields, .. } | Effect::Update { fields, .. } | Effect::Delete { fields, .. } => {
+            &fields[..]
+        }
         _ => &[],
     };
     let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());

@@ -16,7 +16,7 @@ const KIND_MASK: u8 = 7;
 const HAS_INCARNATION: u8 = 8;
 const HAS_STATED_COUNT: u8 = 16;
 const HAS_BIRTH: u8 = 32;
-/// The deltas of a create, or the addresses of a payload, follow.
+/// The deltas of a create, the writes of a delete, or the addresses of a payload, follow.
 const HAS_EXTENSION: u8 = 64;
 const HAS_TIME: u8 = 128;
 
@@ -30,7 +30,7 @@ pub struct SliceOperation<'a> {
     pub item: &'a [u8],
     /// Distinguishes the items with this id.
     pub birth: Birth,
-    /// See [`SlotData::incarnation`](super::SlotData::incarnation). It is 0 for a delete.
+    /// See [`SlotData::incarnation`](super::SlotData::incarnation). It is 0 for a delete without writes.
     pub incarnation: Stamp,
     /// How many slices the author's slot had applied. A slot with the same count is not due afterwards.
     /// `None` for updates and repairs, and if the author's slot was due.
@@ -100,6 +100,10 @@ pub enum Effect<'a> {
     Delete {
         /// The kind that the author showed. Only [`Tallies`](super::Tallies) read it.
         is_supply: bool,
+        /// The fields of a supply that the same transaction wrote. They show if a concurrent, later create wins.
+        fields: SmallVec<[Field<'a>; 6]>,
+        /// The same for the sum of the additions to each counter.
+        deltas: SmallVec<[Amount<'a>; 2]>,
     },
     /// Joins the slots of a task on several boards. Only the slice on the winning board has values. See also
     /// [`Effect::is_delete`].
@@ -170,12 +174,13 @@ impl<'a> SliceOperation<'a> {
             Effect::Update { .. } => 1,
             Effect::MoveOut { .. } => 2,
             Effect::MoveIn { .. } => 3,
-            Effect::Delete { is_supply } => 4 + u8::from(is_supply),
+            Effect::Delete { is_supply, .. } => 4 + u8::from(is_supply),
             Effect::Repair { .. } => 6,
         };
         let incarnation = (self.incarnation != Stamp::ZERO).then_some(self.incarnation.to_bits());
         let has_extension = match &self.effect {
             Effect::Create { deltas, .. } => !deltas.is_empty(),
+            effect @ Effect::Delete { .. } => !effect.is_plain_delete(),
             effect => effect.content().is_some_and(Content::has_addresses),
         };
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
@@ -215,6 +220,9 @@ impl<'a> SliceOperation<'a> {
         }
         if has_extension {
             if let Effect::Create { deltas, .. } = &self.effect {
+                write_list(output, deltas, Stamp::ZERO);
+            } else if let Effect::Delete { fields, deltas, .. } = &self.effect {
+                write_list(output, fields, Stamp::ZERO);
                 write_list(output, deltas, Stamp::ZERO);
             } else if let Some(content) = self.effect.content() {
                 content.write_addresses(self.effect.get_base_address(), output);
@@ -264,7 +272,7 @@ impl<'a> SliceOperation<'a> {
             1 => *effect = Effect::Update { fields: SmallVec::new(), deltas: SmallVec::new() },
             2 => *effect = Effect::MoveOut { to: BoardId(reader.read_u64()?), content: Content::default() },
             3 => *effect = Effect::MoveIn { content: Content::default() },
-            kind @ (4 | 5) => *effect = Effect::Delete { is_supply: kind == 5 },
+            kind @ (4 | 5) => *effect = Effect::new_delete(kind == 5),
             6 => *effect = Effect::Repair { content: Content::default(), locations: SmallVec::new() },
             _ => return Err(DecodeError::Malformed("operation has an unknown kind")),
         }
@@ -293,6 +301,10 @@ impl<'a> SliceOperation<'a> {
                 | Effect::Repair { content, .. } => {
                     content.read_addresses(base, reader)?;
                 }
+                Effect::Delete { is_supply: true, fields, deltas } => {
+                    read_list_into(reader, zero, fields)?;
+                    read_list_into(reader, zero, deltas)?;
+                }
                 Effect::Update { .. } | Effect::Delete { .. } => {}
             }
         }
@@ -317,9 +329,11 @@ impl<'a> SliceOperation<'a> {
                 Effect::Create { fields, counters, deltas } => {
                     is_valid_list(fields) && is_valid_list(counters) && is_valid_list(deltas)
                 }
-                Effect::Update { fields, deltas } => is_valid_list(fields) && is_valid_list(deltas),
+                Effect::Update { fields, deltas } | Effect::Delete { fields, deltas, .. } => {
+                    is_valid_list(fields) && is_valid_list(deltas)
+                }
                 Effect::Repair { locations, .. } => is_valid_list(locations),
-                Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => true,
+                Effect::MoveOut { .. } | Effect::MoveIn { .. } => true,
             }
     }
 }
@@ -445,14 +459,26 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
 }
 
 impl Default for Effect<'_> {
-    /// The variant without lists.
+    /// The delete of a task.
     #[inline]
     fn default() -> Self {
-        Self::Delete { is_supply: false }
+        Self::new_delete(false)
     }
 }
 
 impl<'a> Effect<'a> {
+    /// A delete without writes.
+    #[inline]
+    pub fn new_delete(is_supply: bool) -> Self {
+        Self::Delete { is_supply, fields: SmallVec::new(), deltas: SmallVec::new() }
+    }
+
+    /// Whether it is a delete without writes. That has no incarnation.
+    #[inline]
+    pub fn is_plain_delete(&self) -> bool {
+        matches!(self, Self::Delete { fields, deltas, .. } if fields.is_empty() && deltas.is_empty())
+    }
+
     /// The payload of a move or a repair.
     #[inline]
     pub fn content(&self) -> Option<&Content<'a>> {
@@ -480,7 +506,7 @@ impl<'a> Effect<'a> {
         matches!(self, Self::Repair { .. }) && !self.is_delete()
     }
 
-    /// Whether a client deleted the item. [`Effect::Delete`] has no payload, so the delete of a task that the same
+    /// Whether a client deleted the item. The delete of a task that the same
     /// transaction has set is a repair with those fields and the key of the delete alone. No other repair has that form.
     #[inline]
     pub fn is_delete(&self) -> bool {
@@ -517,8 +543,8 @@ impl Tallies {
         let (task_balance, supply_balance) = match effect {
             Effect::Create { counters, .. } if !counters.is_empty() => (0, 1),
             Effect::Create { .. } | Effect::MoveIn { .. } => (1, 0),
-            Effect::Delete { is_supply: true } => (0, -1),
-            Effect::Delete { is_supply: false } | Effect::MoveOut { .. } => (-1, 0),
+            Effect::Delete { is_supply: true, .. } => (0, -1),
+            Effect::Delete { is_supply: false, .. } | Effect::MoveOut { .. } => (-1, 0),
             Effect::Update { .. } | Effect::Repair { .. } => (0, 0),
         };
         Self { slice_count: u64::from(!effect.is_addition()), task_balance, supply_balance }

@@ -216,7 +216,10 @@ impl StampBounds {
     pub(crate) fn add_entry(&mut self, entry: EntryRef<'_>) {
         for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
             let (key, effect) = (operation.key(), &operation.effect);
-            if let Effect::Create { fields, .. } | Effect::Update { fields, .. } = effect {
+            if let Effect::Create { fields, .. }
+            | Effect::Update { fields, .. }
+            | Effect::Delete { fields, .. } = effect
+            {
                 let get_stamp = |name| (Target::Field(name), operation.get_field_stamp(name, entry.stamp));
                 self.add_versions(key, fields.iter().map(|field| get_stamp(field.name)));
             }

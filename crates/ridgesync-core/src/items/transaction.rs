@@ -273,7 +273,7 @@ impl<'a> Transaction<'a> {
                     slot.map_or(Some(0), |slot| (!slot.is_due()).then(|| slot.tallies().slice_count))
                 }
             };
-            let has_incarnation = key.birth.is_untranslated() && !matches!(effect, Effect::Delete { .. });
+            let has_incarnation = key.birth.is_untranslated() && !effect.is_plain_delete();
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp::ZERO };
             let own_slot = item.source.filter(|(source, _)| *source == board).map(|(_, slot)| slot);
             let provisional = own_slot.filter(|slot| slot.is_provisional(board)).map(Slot::parse);
@@ -308,7 +308,7 @@ impl<'a> Transaction<'a> {
         if let Some((source, slot)) = item.source {
             let key = slot.key();
             match item.board {
-                None => add_effect(source, key, draft.to_delete(&stamps)),
+                None => add_effect(source, key, draft.to_delete(&stamps)?),
                 Some(board) if board == source => {
                     draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
                 }

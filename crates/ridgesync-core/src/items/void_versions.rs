@@ -22,7 +22,7 @@ impl SliceOperation<'_> {
     ) {
         let own_stamps = Vec::from_iter(self.list_stamps(entry_stamp));
         self.birth = birth;
-        if !matches!(self.effect, Effect::Delete { .. }) {
+        if !self.effect.is_plain_delete() {
             self.incarnation = incarnation;
         }
         let is_departure = matches!(self.effect, Effect::MoveOut { .. }) || self.effect.is_delete();

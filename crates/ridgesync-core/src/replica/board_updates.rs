@@ -7,7 +7,7 @@ use super::names::learn_stored_updates;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
-use crate::items::{BoardUpdate, ConflictId, build_acceptance};
+use crate::items::{BoardCipher, BoardUpdate, ConflictId, build_acceptance};
 use crate::store::Store;
 use crate::view::list_recorded_conflicts;
 use crate::{BoardId, Dot, MAX_BOARD_NAME_LENGTH, Time};
@@ -21,6 +21,18 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
+        self.update_board_with(board, update, None, request_id, now)
+    }
+
+    /// Like [`Replica::update_board`]. A board whose values are sealed needs its `cipher`.
+    pub fn update_board_with(
+        &mut self,
+        board: BoardId,
+        update: BoardUpdate<'_>,
+        cipher: Option<&dyn BoardCipher>,
+        request_id: Option<&str>,
+        now: Time,
+    ) -> Result<Dot, ReplicaError> {
         let dot = self.commit_slices(request_id, now, |state, stamp, _| {
             if let Some(name) = update.name {
                 check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
@@ -30,7 +42,7 @@ impl<S: Store> Replica<S> {
                     )));
                 }
             }
-            let slice = update.build_slice(state.get_board(board)?, stamp, now.wall_s);
+            let slice = update.build_slice(state.get_board(board)?, cipher, stamp, now.wall_s);
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
         })?;
@@ -54,8 +66,8 @@ impl<S: Store> Replica<S> {
             }
             let requested: BTreeSet<_> = ids.iter().copied().collect();
             let (mut unknown, mut acceptances) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
-            for record in
-                list_recorded_conflicts(state, ..).filter(|record| requested.contains(&record.compute_id()))
+            for record in list_recorded_conflicts(state, .., None)
+                .filter(|record| requested.contains(&record.compute_id()))
             {
                 unknown.remove(&record.compute_id());
                 for board in record.list_involved_boards() {

@@ -126,6 +126,10 @@ pub struct Progress {
     pub is_current: bool,
     /// Whether they have fallen behind again, and are downloading the difference.
     pub has_backlog: bool,
+    /// Whether the peer is sending entries for them, also in the first catch-up.
+    pub is_receiving_backlog: bool,
+    /// Whether the peer may have entries for them that this session leaves to another.
+    pub has_deferred_news: bool,
     /// Whether each side has stored and applied all that it requests of what the other had at the start.
     pub is_complete: bool,
     /// Whether the link is treated as an uplink: declared metered, measured as slow, or not measured yet and

@@ -346,6 +346,9 @@ impl Session {
         Progress {
             is_current: channel.lifecycle.is_current(),
             has_backlog: self.components.fetch.has_backlog(),
+            is_receiving_backlog: self.components.fetch.is_receiving_backlog(),
+            has_deferred_news: self.components.fetch.awaits_active_turn()
+                || self.components.peer.delayed_news_ms.is_some(),
             is_complete: channel.lifecycle.is_complete(),
             is_uplink: channel.link.is_uplink(),
             ..channel.progress

@@ -10,7 +10,7 @@ use crate::items::{
 };
 use crate::state::State;
 use crate::types::serialization::compute_hash;
-use crate::{BoardId, ReplicaError, Stamp, View};
+use crate::{BoardId, Presentation, ReplicaError, Stamp, View};
 
 impl View {
     /// The open conflicts on `board`, ascending by item id.
@@ -35,7 +35,7 @@ impl View {
     ) -> impl Iterator<Item = (ItemKey<'_>, (ConflictId, BoardId, Conflict))> {
         let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
         let mut listed = HashSet::new();
-        (list_recorded_conflicts(self.0.get_client_state(), boards))
+        (list_recorded_conflicts(self.0.get_client_state(), boards, self.1.as_deref()))
             .filter(|record| self.check_access(record.board).is_ok())
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
             .map(|mut record| {
@@ -206,7 +206,7 @@ pub(crate) fn list_reopened_conflicts(state: &State, board: BoardId) -> Vec<Conf
     if acceptances.by_id.is_empty() {
         return Vec::new();
     }
-    (list_recorded_conflicts(state, board..=board))
+    (list_recorded_conflicts(state, board..=board, None))
         .filter(|record| {
             acceptances.by_id.contains_key(&record.compute_id())
                 && record.count_increases() == 0
@@ -215,16 +215,19 @@ pub(crate) fn list_reopened_conflicts(state: &State, board: BoardId) -> Vec<Conf
         .collect()
 }
 
-/// The conflicts on the active boards in `boards`, accepted or not.
-pub(crate) fn list_recorded_conflicts(
-    state: &State,
+/// The conflicts on the active boards in `boards`, accepted or not. Without a `presentation`, each item of a closed board with sealed
+/// values counts as edited.
+pub(crate) fn list_recorded_conflicts<'a>(
+    state: &'a State,
     boards: impl RangeBounds<BoardId>,
-) -> impl Iterator<Item = ConflictRecord<'_>> {
+    presentation: Option<&'a dyn Presentation>,
+) -> impl Iterator<Item = ConflictRecord<'a>> {
     let shown = state.boards().range(boards).filter(|(board, _)| !state.hidden().contains(**board));
     shown.flat_map(move |(&board, slots)| {
         let mut conflicts = list_current_conflicts(state.boards(), board);
         if state.replica_set().closings().get_closing(board).has_edits_after_close {
-            conflicts.extend(slots.list_edits_after_close());
+            let decrypted = presentation.and_then(|presentation| presentation.get_decrypted_board(board));
+            conflicts.extend(slots.list_edits_after_close(decrypted));
             conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
         }
         conflicts.into_iter().map(move |(slot, conflict)| ConflictRecord::new(board, slot, conflict))

@@ -17,6 +17,9 @@ pub trait Presentation: Debug + Send + Sync {
     /// The active boards that clients may read.
     fn boards(&self) -> &BoardMap;
 
+    /// The slots of a board that clients may read, with values in place of sealed ones.
+    fn get_decrypted_board(&self, board: BoardId) -> Option<&BoardState>;
+
     /// The access group of a board, if it has one, and whether clients are refused it.
     fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction>;
 

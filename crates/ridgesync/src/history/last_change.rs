@@ -165,7 +165,9 @@ impl<'a> UnexplainedEffects<'a> {
         {
             self.stamps.remove(&stamp);
         }
-        if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } = &operation.effect {
+        if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } | Effect::Delete { deltas, .. } =
+            &operation.effect
+        {
             for delta in deltas {
                 if let Some(sum) = self.sums.get_mut(delta.name) {
                     *sum = sum.wrapping_sub(delta.value.into());

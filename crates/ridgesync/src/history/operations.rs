@@ -243,7 +243,9 @@ fn push_operations(
             let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();
             Operation::Create { board, item: item(), fields: fields.collect(), counters }
         }),
-        Effect::Update { fields, deltas } => (written_fields, additions) = (fields.to_vec(), deltas),
+        Effect::Update { fields, deltas } | Effect::Delete { fields, deltas, .. } => {
+            (written_fields, additions) = (fields.to_vec(), deltas)
+        }
         Effect::MoveOut { to, .. } => output.push_with(|| Operation::Move { board, item: item(), to: *to }),
         Effect::MoveIn { .. } => {
             let source = linked_board.unwrap_or(board);
@@ -260,7 +262,7 @@ fn push_operations(
             written_fields =
                 content.fields.iter().map(|field| Field { name: field.name, value: field.value }).collect();
         }
-        Effect::Delete { .. } | Effect::Repair { .. } => {}
+        Effect::Repair { .. } => {}
     }
     written_fields
         .retain(|field| !(operation.item.is_empty() && field.name.starts_with(FINGERPRINTS_PREFIX)));
@@ -269,11 +271,11 @@ fn push_operations(
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
         output.push_with(|| Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });
     }
-    if operation.effect.is_delete() {
-        output.push_with(|| Operation::Delete { board, item: item() });
-    }
     for &Amount { name, value } in additions {
         output.push_with(|| Operation::Add { board, item: item(), counter: copy_text(name), delta: value });
+    }
+    if operation.effect.is_delete() {
+        output.push_with(|| Operation::Delete { board, item: item() });
     }
 }
 

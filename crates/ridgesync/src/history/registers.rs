@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Birth, Effect, Operation, SliceOperation, Slot, Value};
+use ridgesync_core::items::{Birth, Operation, SliceOperation, Slot, Value};
 use ridgesync_core::{BoardId, EntryRef, Stamp, View};
 
 use super::lineage::Lineages;
@@ -60,7 +60,7 @@ impl ItemChange {
             let names = operation.field_stamps.iter().map(|field| field.name);
             field_stamps
                 .extend(names.map(|name| (copy_text(name), operation.get_field_stamp(name, entry.stamp))));
-            if operation.birth == Birth::Unknown && !matches!(operation.effect, Effect::Delete { .. }) {
+            if operation.birth == Birth::Unknown && !operation.effect.is_plain_delete() {
                 incarnation = incarnation.max(Some(operation.incarnation));
             }
             for field in list_moved_fields(&operation) {

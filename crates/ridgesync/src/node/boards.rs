@@ -67,11 +67,17 @@ impl Node {
             let name = name.as_ref().map(|name| guard.seal_name(board, name)).transpose()?;
             let expected_name =
                 expected_name.as_ref().map(|name| guard.find_stored_name(board, name)).transpose()?;
-            drop(guard);
+            let cipher = guard.into_board_cipher(board)?;
             let expected = BoardUpdate { name: expected_name.as_deref(), closed: expected_closed };
             context.replica.check_board_properties(board, expected, request_id.as_deref())?;
             let update = BoardUpdate { name: name.as_deref(), closed };
-            context.replica.update_board(board, update, request_id.as_deref(), context.now)
+            context.replica.update_board_with(
+                board,
+                update,
+                cipher.as_deref(),
+                request_id.as_deref(),
+                context.now,
+            )
         });
         write.await
     }

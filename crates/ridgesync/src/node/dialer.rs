@@ -68,7 +68,7 @@ pub(super) async fn run_meeting(
             _ = ticks.tick(), if on_progress.is_some() => {}
         }
         if let Some(on_progress) = &mut on_progress {
-            on_progress(session.get_status());
+            on_progress(session.get_status(network.host.registry.has_backlog()));
         }
     }
     guard.disarm();

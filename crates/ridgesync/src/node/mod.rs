@@ -412,7 +412,8 @@ impl Node {
 
     /// The open sessions, oldest first.
     pub fn list_sessions(&self) -> Vec<SessionStatus> {
-        self.host().registry.list_sessions().iter().map(|session| session.get_status()).collect()
+        let has_backlog = self.host().registry.has_backlog();
+        self.host().registry.list_sessions().iter().map(|session| session.get_status(has_backlog)).collect()
     }
 
     /// The name of `device`, if it is this device or one that this device has met, has a report of, or has asked a peer about.

@@ -5,7 +5,7 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use ridgesync_core::items::{BoardState, ConflictId, Operation, Value, ValueRef};
+use ridgesync_core::items::{BoardCipher, BoardState, ConflictId, Operation, Value, ValueRef};
 use ridgesync_core::{BoardId, Precondition, Replica, ReplicaError, View};
 
 use super::BoardAccess;
@@ -13,7 +13,7 @@ use super::cipher::{
     GroupCipher, GroupId, MAX_RESTRICTED_TEXT_LENGTH, MAX_RESTRICTED_VALUE_LENGTH, NonceSource, PREFIX,
 };
 use super::keyring::{BoardKind, Keyring};
-use super::presentation::decrypt_slot;
+use super::presentation::{decrypt_board, decrypt_slot};
 use crate::DiskStore;
 
 type Result<T> = std::result::Result<T, ReplicaError>;
@@ -24,6 +24,30 @@ pub(crate) struct WriteGuard {
     state: Option<(View, Arc<Keyring>)>,
     is_repeated: bool,
     nonces: NonceSource,
+}
+
+/// Lets the closing of one restricted board compare values.
+struct ClosingCipher {
+    board: BoardId,
+    group: GroupId,
+    keyring: Arc<Keyring>,
+    nonces: NonceSource,
+}
+
+impl ClosingCipher {
+    fn get_cipher(&self) -> &GroupCipher {
+        self.keyring.get_cipher(self.group).expect("the guard has checked the grant")
+    }
+}
+
+impl BoardCipher for ClosingCipher {
+    fn decrypt_board(&self, slots: &BoardState) -> BoardState {
+        decrypt_board(self.get_cipher(), self.board, slots, None)
+    }
+
+    fn seal_text(&self, text: &str) -> String {
+        self.get_cipher().seal_value(ValueRef::Text(text.as_bytes()), &self.nonces, ["", "closed"])
+    }
 }
 
 impl WriteGuard {
@@ -114,6 +138,13 @@ impl WriteGuard {
     /// The name to store for `board`.
     pub(crate) fn seal_name(&self, board: BoardId, name: &str) -> Result<String> {
         seal_text("name", name, self.find_cipher(board)?, &self.nonces)
+    }
+
+    /// Releases the staged view, and returns the cipher of `board` if that is restricted.
+    pub(crate) fn into_board_cipher(self, board: BoardId) -> Result<Option<Box<dyn BoardCipher>>> {
+        let group = self.find_group(board)?.map(|(group, _)| group);
+        let Some((group, (_, keyring))) = group.zip(self.state) else { return Ok(None) };
+        Ok(Some(Box::new(ClosingCipher { board, group, keyring, nonces: self.nonces })))
     }
 
     /// The stored form of the `name` that a client expects `board` to have. Fails if a restricted board has another.

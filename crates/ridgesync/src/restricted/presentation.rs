@@ -45,6 +45,7 @@ pub(super) struct BoardCache {
 struct ClientPresentation {
     keyring: Arc<Keyring>,
     boards: BoardMap,
+    decrypted: BoardMap,
 }
 
 impl BoardAccess {
@@ -102,12 +103,20 @@ impl BoardAccess {
         let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
         let (view, mut cache) = (view.with_presentation(None), self.boards.lock());
         cache.update(&view, &keyring);
-        view.with_presentation(Some(Arc::new(ClientPresentation { keyring, boards: select(&cache).clone() })))
+        view.with_presentation(Some(Arc::new(ClientPresentation {
+            keyring,
+            boards: select(&cache).clone(),
+            decrypted: cache.presented.clone(),
+        })))
     }
 }
 
 fn present_text_with(view: View, keyring: Arc<Keyring>) -> View {
-    view.with_presentation(Some(Arc::new(ClientPresentation { keyring, boards: BoardMap::new() })))
+    view.with_presentation(Some(Arc::new(ClientPresentation {
+        keyring,
+        boards: BoardMap::new(),
+        decrypted: BoardMap::new(),
+    })))
 }
 
 impl BoardCache {
@@ -155,6 +164,10 @@ impl BoardCache {
 impl Presentation for ClientPresentation {
     fn boards(&self) -> &BoardMap {
         &self.boards
+    }
+
+    fn get_decrypted_board(&self, board: BoardId) -> Option<&BoardState> {
+        self.decrypted.get(&board)
     }
 
     fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction> {
@@ -210,7 +223,7 @@ pub(super) fn decrypt_slot(cipher: &GroupCipher, board: BoardId, slot: &Slot) ->
 }
 
 /// `earlier` is another state of the board, and its decrypted copy.
-fn decrypt_board(
+pub(super) fn decrypt_board(
     cipher: &GroupCipher,
     board: BoardId,
     slots: &BoardState,

@@ -78,9 +78,11 @@ impl SessionHandle {
         let _ = self.watch_state().wait_for(|state| state.end_reason.is_some()).await;
     }
 
-    pub(crate) fn get_status(&self) -> SessionStatus {
+    /// `has_device_backlog` is the result of [`SessionRegistry::has_backlog`].
+    pub(crate) fn get_status(&self, has_device_backlog: bool) -> SessionStatus {
         let progress = &self.state.borrow().progress;
         let is_silent = self.counts.measure_silence() >= MIN_REPORTED_SILENCE;
+        let has_backlog = progress.has_backlog || (progress.has_deferred_news && has_device_backlog);
         SessionStatus {
             peer: self.peer.device,
             peer_name: self.peer.name.clone(),
@@ -94,7 +96,7 @@ impl SessionHandle {
             bytes_sent: self.counts.get_sent(),
             bytes_received: self.counts.get_received(),
             is_silent,
-            is_current: progress.is_current && !progress.has_backlog && !is_silent,
+            is_current: progress.is_current && !has_backlog && !is_silent,
             is_complete: progress.is_complete,
             entries_sent: progress.entries_sent,
             entries_received: progress.entries_received,
@@ -185,6 +187,11 @@ struct Sessions {
 impl SessionRegistry {
     pub(crate) fn list_sessions(&self) -> Vec<Arc<SessionHandle>> {
         self.sessions.lock().open.clone()
+    }
+
+    /// Whether any session is receiving entries for the active boards.
+    pub(crate) fn has_backlog(&self) -> bool {
+        self.list_sessions().iter().any(|session| session.state.borrow().progress.is_receiving_backlog)
     }
 
     pub(crate) fn count_sessions(&self) -> usize {

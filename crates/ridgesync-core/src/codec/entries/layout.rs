@@ -212,9 +212,11 @@ fn count_elements(effect: &Effect<'_>) -> usize {
     1 + effect.content().map_or(0, |content| content.fields.len() + content.absent.len())
         + match effect {
             Effect::Create { fields, counters, deltas } => fields.len() + counters.len() + deltas.len(),
-            Effect::Update { fields, deltas } => fields.len() + deltas.len(),
+            Effect::Update { fields, deltas } | Effect::Delete { fields, deltas, .. } => {
+                fields.len() + deltas.len()
+            }
             Effect::Repair { locations, .. } => locations.len(),
-            Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => 0,
+            Effect::MoveOut { .. } | Effect::MoveIn { .. } => 0,
         }
 }
 
@@ -225,8 +227,11 @@ fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
         Effect::Update { fields, deltas } => (OperationKind::Update, &fields[..], &deltas[..]),
         Effect::MoveOut { .. } => (OperationKind::MoveOut, &[][..], &[][..]),
         Effect::MoveIn { .. } => (OperationKind::MoveIn, &[][..], &[][..]),
-        Effect::Delete { is_supply: false } => (OperationKind::DeleteTask, &[][..], &[][..]),
-        Effect::Delete { is_supply: true } => (OperationKind::DeleteSupply, &[][..], &[][..]),
+        Effect::Delete { fields, deltas, .. } if !effect.is_plain_delete() => {
+            (OperationKind::UpdateAndDelete, &fields[..], &deltas[..])
+        }
+        Effect::Delete { is_supply: false, .. } => (OperationKind::DeleteTask, &[][..], &[][..]),
+        Effect::Delete { is_supply: true, .. } => (OperationKind::DeleteSupply, &[][..], &[][..]),
         Effect::Repair { .. } => (OperationKind::Repair, &[][..], &[][..]),
     };
     write_signature_key(

@@ -112,7 +112,7 @@ impl OperationModel {
         let operation = self.code_version(coder, source, (target, signature.kind), context, shared);
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
-            OperationKind::Create | OperationKind::Update => {
+            OperationKind::Create | OperationKind::Update | OperationKind::UpdateAndDelete => {
                 self.code_write(coder, operation, signature, context, shared)
             }
             OperationKind::MoveOut => self.code_move_out(coder, operation, context, shared),
@@ -125,7 +125,7 @@ impl OperationModel {
                 let is_supply = signature.kind == OperationKind::DeleteSupply;
                 let facts = self.code_facts(coder, operation, signature.kind, context, shared);
                 self.emit(coder, (&collect_versions(source), slot), (version, facts), shared, |_| {
-                    Effect::Delete { is_supply }
+                    Effect::new_delete(is_supply)
                 })
             }
         }
@@ -235,10 +235,13 @@ impl OperationModel {
     ) -> Result<(), DecodeError> {
         let (source_fields, source_amounts, source_deltas) = match source.map(|source| &source.effect) {
             Some(Effect::Create { fields, counters, deltas }) => (&fields[..], &counters[..], &deltas[..]),
-            Some(Effect::Update { fields, deltas }) => (&fields[..], &deltas[..], &[][..]),
+            Some(Effect::Update { fields, deltas } | Effect::Delete { fields, deltas, .. }) => {
+                (&fields[..], &deltas[..], &[][..])
+            }
             _ => Default::default(),
         };
         let is_create = signature.kind == OperationKind::Create;
+        let is_delete = signature.kind == OperationKind::UpdateAndDelete;
         coder.set_column(if is_create { Column::CreatedValues } else { Column::SetValues });
         let (mut fields, mut length) = (KnownFields::new(), 0);
         for (index, &name) in signature.fields.iter().enumerate() {
@@ -264,7 +267,9 @@ impl OperationModel {
         if is_create {
             shared.slots.get_mut(slot).created = context.stamp;
         }
-        if is_create || shared.slots.get(slot).class.is_none() {
+        if is_delete {
+            shared.slots.set_class(slot, SlotClass::Hidden)?;
+        } else if is_create || shared.slots.get(slot).class.is_none() {
             shared
                 .slots
                 .set_class(slot, if amounts.is_empty() { SlotClass::Task } else { SlotClass::Supply })?;
@@ -280,6 +285,8 @@ impl OperationModel {
                 let deltas =
                     deltas.iter().map(|&(name, value)| Amount { name: values.get_name(name), value });
                 Effect::Create { fields, counters: amounts, deltas: deltas.collect() }
+            } else if is_delete {
+                Effect::Delete { is_supply: true, fields, deltas: amounts }
             } else {
                 Effect::Update { fields, deltas: amounts }
             }

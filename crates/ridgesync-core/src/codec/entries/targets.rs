@@ -59,7 +59,8 @@ impl TargetModel {
         shared: &mut SharedModels,
     ) -> Result<Targets, DecodeError> {
         coder.set_column(Column::Ranks);
-        let is_supply = !signature.counters.is_empty() || signature.kind == OperationKind::DeleteSupply;
+        let is_supply = !signature.counters.is_empty()
+            || matches!(signature.kind, OperationKind::DeleteSupply | OperationKind::UpdateAndDelete);
         let [likely, first_other, second_other] = match signature.kind {
             OperationKind::Create | OperationKind::MoveIn => {
                 [SlotClass::Hidden, SlotClass::Task, SlotClass::Supply]

@@ -35,11 +35,13 @@ pub enum OperationKind {
     MoveIn,
     /// A repair. It implies its copies on the boards of its location map.
     Repair,
+    /// The delete of a supply, with the sets and adds of its transaction.
+    UpdateAndDelete,
 }
 
 impl OperationKind {
     /// Every kind, by its number.
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 8] = [
         Self::MoveOut,
         Self::Create,
         Self::Update,
@@ -47,6 +49,7 @@ impl OperationKind {
         Self::DeleteSupply,
         Self::MoveIn,
         Self::Repair,
+        Self::UpdateAndDelete,
     ];
 }
 
@@ -137,7 +140,8 @@ impl SignatureModel {
                 .ok_or(DecodeError::Malformed("an operation has an unknown kind"))?;
             let mut signature = Signature { kind, fields: SmallVec::new(), counters: SmallVec::new() };
             self.memory_usage += 100;
-            if !matches!(kind, OperationKind::Create | OperationKind::Update) {
+            if !matches!(kind, OperationKind::Create | OperationKind::Update | OperationKind::UpdateAndDelete)
+            {
                 return Ok(signature);
             }
             let field_count = reader.read_varint().unwrap_or(0) as usize;

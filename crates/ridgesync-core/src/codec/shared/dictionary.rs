@@ -360,7 +360,7 @@ impl LaterBoard {
             candidates.writes.push((key_hash, hash_write(key_hash, name, stamp), true));
         };
         match effect {
-            Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
+            Effect::Create { fields, .. } | Effect::Update { fields, .. } | Effect::Delete { fields, .. } => {
                 fields
                     .iter()
                     .for_each(|field| record_write(field.name, operation.get_field_stamp(field.name, stamp)));
@@ -380,7 +380,6 @@ impl LaterBoard {
                     candidates.writes.push((key_hash, write_hash, is_written));
                 }
             }
-            Effect::Delete { .. } => {}
         }
     }
 

@@ -116,7 +116,7 @@ impl ReferencedTask {
         let source =
             if matches!(operation.effect, Effect::Repair { .. }) { Source::Repair } else { Source::Move };
         match &operation.effect {
-            Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
+            Effect::Create { fields, .. } | Effect::Update { fields, .. } | Effect::Delete { fields, .. } => {
                 for field in fields {
                     self.add_register((field.name, stamp, Some(field.value)), Source::Write, values);
                 }
@@ -127,7 +127,7 @@ impl ReferencedTask {
                     self.add_key((board, stamp, source));
                 }
             }
-            Effect::MoveOut { .. } | Effect::Delete { .. } => {}
+            Effect::MoveOut { .. } => {}
         }
         if let Some(content) = operation.effect.content() {
             self.created = self.created.max(content.created);

@@ -411,7 +411,7 @@ fn build_delete<'a>(
     board: BoardId,
     operation: &SliceOperation<'a>,
 ) -> (BoardId, SliceOperation<'a>) {
-    let effect = Effect::Delete { is_supply: birth == Birth::Unknown };
+    let effect = Effect::new_delete(birth == Birth::Unknown);
     (
         board,
         SliceOperation { stated_count: None, facts: None, effect, ..operation.clone() }.assign_birth(birth),

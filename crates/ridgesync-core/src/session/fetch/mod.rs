@@ -104,6 +104,17 @@ impl Fetch {
         self.has_backlog
     }
 
+    /// Whether the peer is sending entries for the active boards, in the first catch-up or later.
+    pub fn is_receiving_backlog(&self) -> bool {
+        let mut open = [ACTIVE, CUSTODY].into_iter().filter_map(|stream| self.streams.get(&stream));
+        self.has_backlog || open.any(|open| open.has_data || open.has_announced_entries)
+    }
+
+    /// Whether a request for the active boards waits for the turn of another session.
+    pub fn awaits_active_turn(&self) -> bool {
+        self.awaited_turns[URGENT].is_some_and(|(stream, _)| matches!(stream, ACTIVE | CUSTODY))
+    }
+
     /// Whether this side may send `Synced`. A tablet's final check follows the archive's last request.
     pub fn is_synced(&self, inputs: &Inputs<'_>, peer: &Peer) -> bool {
         self.has_finished()

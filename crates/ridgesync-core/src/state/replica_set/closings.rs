@@ -31,7 +31,7 @@ pub(crate) struct Closing {
     pub rule: KeepRule,
     /// Whether the tablet leaves the board once archives have its entries.
     pub is_leaving: bool,
-    /// Whether the board is closed and differs from what the closer showed. It saves hashing the other closed boards.
+    /// Whether the board is closed and may differ from what the closer showed. It saves hashing the other closed boards.
     pub has_edits_after_close: bool,
     /// A client's join or leave clears it. A gateway's caching of the board does not.
     #[serde(deserialize_with = "read_added_field")]
@@ -95,7 +95,7 @@ impl Closing {
         Self {
             rule,
             is_leaving,
-            has_edits_after_close: is_closed && !slots.list_edits_after_close().is_empty(),
+            has_edits_after_close: is_closed && !slots.list_edits_after_close(None).is_empty(),
             leave: self.leave,
         }
     }
