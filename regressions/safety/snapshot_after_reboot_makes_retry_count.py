@@ -1,6 +1,6 @@
 """Expected: if the file system returns to a first commit after a backup has repeated it, that commit counts (A5, G7).
-Open: the tablet was once restored, and a reboot precedes its start, so its files equal those of a restart after a retry
-from a slow clock. The control has no reboot.
+The tablet was once restored, and a reboot precedes its start, so only the backup's directory can tell it that this was
+no restart. The control has no reboot.
 """
 
 import os

@@ -32,8 +32,8 @@ pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use duplicates::{Notice, RequestCopy, SignedNotice};
 pub use error::ReplicaError;
 pub use replica::{
-    AssignmentChange, MAX_ASSIGNED_BOARD_COUNT, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Precondition,
-    Replica, ReplicaConfig, RequestOutcome,
+    AssignmentChange, LineageEvidence, MAX_ASSIGNED_BOARD_COUNT, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH,
+    Precondition, Replica, ReplicaConfig, RequestOutcome,
 };
 pub use session::{
     Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, BundleContents,

@@ -17,7 +17,7 @@
 
 *Rejected on paper:* a record in the home directory. Apps have none, and it is usually on the same file system.
 
-**Left.** After a reboot, the two histories of [the proof](../../decisions/repeated-requests.md#a-wrong-clock-and-a-restart) still have equal files. The slow clock now loses on a device without a detected restore, where 0.6.0 was right, and the returning snapshot on any other: `safety/snapshot_after_reboot_makes_retry_count`.
+**Later.** The rule for reboots was wrong for a slow clock on a device without a detected restore, and for a returning snapshot on any other. [A notice](../../decisions/replaced-lineages.md) has replaced it: `safety/slow_retry_counts_after_reboot`, `safety/snapshot_after_reboot_makes_retry_count` and `safety/snapshot_after_backup_command_makes_retry_count`.
 
 **Test.** `safety/later_file_system_snapshot_makes_retry_count`, which no longer accepts either outcome, `safety/file_in_moved_directory_makes_retry_count`, `safety/slow_retry_counts_after_chown`, and `lineage/tests.rs`.
 

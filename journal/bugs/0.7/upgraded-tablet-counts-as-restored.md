@@ -6,8 +6,8 @@
 
 **Cause.** The lineage record of an earlier release is read with `follows_restore: true`, since it does not say whether a restore preceded it.
 
-**Fix.** Open, and not attempted. The manual now names upgraded directories in that limit.
+**Fix.** That flag is gone. [The restored directory reports the lineage that it has replaced](../../decisions/replaced-lineages.md).
 
-**Test.** `safety/upgraded_tablet_counts_retry_after_snapshot`, an expected failure.
+**Test.** `safety/upgraded_tablet_counts_retry_after_snapshot`.
 
-**Cost.** None.
+**Cost.** See the decision.

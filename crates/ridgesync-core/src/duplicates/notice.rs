@@ -55,6 +55,8 @@ pub enum Notice {
     },
     /// Like a [`Notice::Statement`], but a report.
     UnsignedStatement(Arc<[u8]>),
+    /// Another store of its device has been in use since this [lineage](crate::ReplicaConfig::lineage) began.
+    ReplacedLineage(u64),
 }
 
 impl Notice {
@@ -111,7 +113,7 @@ impl Notice {
     /// Whether the notice is within its limits.
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Revocation { .. } => true,
+            Self::Revocation { .. } | Self::ReplacedLineage(_) => true,
             Self::RangeRevocation { first, last } => first <= last,
             Self::Statement(content) | Self::UnsignedStatement(content) => {
                 content.len() <= Self::MAX_STATEMENT_LENGTH

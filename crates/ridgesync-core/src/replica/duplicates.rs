@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::lineage::is_from_lineage;
 use super::log::append_tagged_entry;
 use super::requests::{RequestOutcome, list_recorded_requests, list_requests_without_hash};
 use super::staging::Staging;
@@ -18,7 +19,7 @@ use crate::items::find_wall_s;
 use crate::state::{LogEvent, NoticeEvent, State};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::types::serialization::serialize;
-use crate::{DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
+use crate::{DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp};
 
 /// The most entries that one call reads to index them, or to find out whether one copy follows another.
 const MAX_SCANNED_COUNT: u32 = 1 << 14;
@@ -28,13 +29,6 @@ const REQUEST_KEY_LENGTH: usize = 10;
 
 /// The key under which the write-backs of all devices are listed.
 const WRITE_BACK_KEY: &[u8] = &[0];
-
-/// Begins the key under which each own writer has its [`ReplicaConfig::lineage`](super::ReplicaConfig::lineage). No entry
-/// determines that, so it is in [`Table::Requests`], which has a second copy. No `request_id` has this byte.
-const LINEAGE_PREFIX: u8 = 0xfe;
-
-/// The same in [`Table::RequestEntries`], for the writers of release 0.6.
-const RELEASED_LINEAGE_PREFIX: u8 = 1;
 
 /// Indexes the new, stored `entries`, and issues the notices that follow from them.
 pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> Result<(), StoreError> {
@@ -107,20 +101,6 @@ pub fn index_released_entries(staging: &mut Staging<impl Store>) -> Result<bool,
         }
     }
     Ok(true)
-}
-
-/// Records that this store has committed under `writer`.
-pub fn record_lineage(staging: &mut Staging<impl Store>, writer: WriterId) -> Result<(), StoreError> {
-    let lineage = staging.author.lineage().to_be_bytes();
-    staging.store.put_value(Table::Requests, &create_lineage_key(LINEAGE_PREFIX, writer), Some(&lineage))
-}
-
-/// Whether this store has committed under `writer`, and has not been replaced by a copy since.
-fn is_from_lineage(staging: &Staging<impl Store>, writer: WriterId) -> Result<bool, StoreError> {
-    let read_lineage = |table, prefix| staging.store.get_value(table, &create_lineage_key(prefix, writer));
-    let lineage = read_lineage(Table::Requests, LINEAGE_PREFIX)?
-        .or(read_lineage(Table::RequestEntries, RELEASED_LINEAGE_PREFIX)?);
-    Ok(lineage.is_some_and(|lineage| lineage == staging.author.lineage().to_be_bytes()))
 }
 
 /// Indexes the entry `dot` under `hash`, and returns the result of [`compare_copies`] for it.
@@ -317,9 +297,4 @@ fn follows_later_dated_copy(
 
 fn create_request_key(device: DeviceId, hash: RequestHash) -> Vec<u8> {
     [&device.0.to_be_bytes()[..], &hash.0.to_be_bytes()[2..]].concat()
-}
-
-/// It is shorter than the result of [`create_request_key`].
-fn create_lineage_key(prefix: u8, writer: WriterId) -> Vec<u8> {
-    [&[prefix][..], &writer.0.to_be_bytes()].concat()
 }

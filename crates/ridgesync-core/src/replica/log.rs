@@ -4,7 +4,8 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use super::duplicates::{find_duplicates, record_lineage, remove_evicted_requests};
+use super::duplicates::{find_duplicates, remove_evicted_requests};
+use super::lineage::{record_lineage, report_earlier_lineages};
 use super::lost_past::mirror_board_heads;
 use super::names::learn_board_updates;
 use super::requests::index_requests;
@@ -124,6 +125,9 @@ pub fn append_entry(
     request: Option<RequestIdentity>,
     slices: &[(BoardId, Vec<u8>)],
 ) -> Result<Dot, StoreError> {
+    if request.is_some() {
+        report_earlier_lineages(staging)?;
+    }
     append_tagged_entry(staging, stamp, request.into_iter().flat_map(RequestIdentity::list_tags), slices)
 }
 

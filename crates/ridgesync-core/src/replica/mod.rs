@@ -11,6 +11,7 @@ mod duplicates;
 mod full_disk;
 mod imports;
 mod ingest;
+mod lineage;
 mod local_writes;
 mod log;
 mod lost_past;
@@ -31,6 +32,7 @@ mod tasks;
 use std::sync::Arc;
 
 pub use self::assignments::{AssignmentChange, MAX_ASSIGNED_BOARD_COUNT};
+pub use self::lineage::LineageEvidence;
 pub use self::local_writes::MAX_REPLICA_SET_SIZE;
 use self::log::forget_entries;
 pub use self::precondition::Precondition;
@@ -54,6 +56,8 @@ pub struct ReplicaConfig {
     pub seed: u64,
     /// Equal at two starts only if the store has not been replaced by a copy between them. By default it is `seed`.
     pub lineage: u64,
+    /// By default `lineage` is certain, and no earlier one is known.
+    pub lineage_evidence: LineageEvidence,
     /// Equal at every start of this device, and unknown to its clients. The id of a board with a `request_id` derives from it.
     pub secret: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
@@ -82,6 +86,7 @@ impl ReplicaConfig {
             is_archive,
             seed,
             lineage: seed,
+            lineage_evidence: LineageEvidence::default(),
             secret: 0,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
@@ -126,7 +131,8 @@ impl<S: Store> Replica<S> {
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
         let state = load_state((config.device, config.is_archive), config.to_settings(), &store)?;
         debug_assert_eq!(state.list_violations(), [""; 0], "after recovery");
-        let mut replica = Self::from_state(store, state, Author::new(config.seed, config.lineage));
+        let mut replica =
+            Self::from_state(store, state, Author::new(config.seed, config.lineage, config.lineage_evidence));
         if replica.staging.state.persistence().needs_upgrade() {
             replica.convert_store()?;
         }

@@ -26,7 +26,7 @@ impl<S: Store> Replica<S> {
     pub fn open_from_view(config: ReplicaConfig, store: S, view: &View) -> Result<Self, StoreError> {
         let mut state = view.0.move_to_empty_store(config.to_settings(), &store);
         state.complete_writer_table()?;
-        Ok(Self::from_state(store, state, Author::new(config.seed, config.lineage)))
+        Ok(Self::from_state(store, state, Author::new(config.seed, config.lineage, config.lineage_evidence)))
     }
 
     /// Stages the parts of `copy` that decide how entries are stored: notices, pinned dots and joined boards

@@ -5,19 +5,21 @@
 //! pairs of files. One that is missing or damaged says nothing, so the other decides.
 //!
 //! A move and a snapshot of the file system keep the marker. So each start also leaves a token in memory, which any other start
-//! of the device replaces. After a reboot, only a lineage that a restore has begun continues, unless a directory has moved.
+//! of the device replaces. After a reboot the lineage continues unless a directory has moved, but its verified period ends. A
+//! new lineage lists those of the files and of the token, so that their stores can learn from peers that they were replaced.
 
 use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use ridgesync_core::LineageEvidence;
 use ridgesync_core::varint::Reader;
 use serde::{Deserialize, Serialize};
 
 use crate::DeviceInfo;
 use crate::files::{open_memory_directory, open_private_file};
-use crate::storage::{STORE_DIRECTORY_NAME, read_checksummed, write_checksummed};
+use crate::storage::{read_checksummed, write_checksummed};
 
 const FILE_NAMES: [&str; 2] = ["lineage", "lineage-copy"];
 const MARKER_EXTENSION: &str = "marker";
@@ -32,8 +34,7 @@ type FileTime = (i64, i64);
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct StartRecord {
     lineage: u64,
-    /// Whether a detected restore has preceded `lineage`. Otherwise no commit of it is likely to be a retry.
-    follows_restore: bool,
+    evidence: LineageEvidence,
     /// `None` in release 0.6.
     token: Option<u64>,
 }
@@ -57,51 +58,45 @@ enum Evidence {
 
 /// The lineage of the last start in `data_directory`, or a new one if its files may have been replaced since. Call it
 /// before any file is created there, which would hide a move.
-pub(crate) fn renew_lineage(data_directory: &Path, info: &DeviceInfo) -> u64 {
+pub(crate) fn renew_lineage(data_directory: &Path, info: &DeviceInfo) -> (u64, LineageEvidence) {
     let token_path = open_memory_directory("starts", data_directory)
         .map(|directory| directory.join(format!("{}-{}", info.fleet, info.device.0)));
     renew_lineage_with(data_directory, token_path.as_deref())
 }
 
-fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> u64 {
+fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> (u64, LineageEvidence) {
     let paths = FILE_NAMES.map(|name| data_directory.join(name));
-    let last_token = token_path.and_then(|path| fs::read_link(path).ok()?.to_str()?.parse().ok());
-    let evidence = Vec::from_iter(paths.iter().filter_map(|path| read_evidence(path, last_token)));
-    let (lineage, follows_restore) = match evidence[..] {
-        [first @ Evidence::Restarted(last), ..] if evidence.iter().all(|other| *other == first) => {
+    let (last_token, last_lineage) = token_path.and_then(read_token).unzip();
+    let findings = Vec::from_iter(paths.iter().filter_map(|path| read_evidence(path, last_token)));
+    let (lineage, evidence) = match findings[..] {
+        [first @ Evidence::Restarted(last), ..] if findings.iter().all(|other| *other == first) => {
             // Without the token, this can be a later snapshot that has returned, whose commit another has repeated.
-            (
-                Some(last.lineage).filter(|_| last_token.is_some() || last.follows_restore),
-                last.follows_restore,
-            )
+            let verified_period = last_token.map_or_else(rand::random, |_| last.evidence.verified_period);
+            (last.lineage, LineageEvidence { verified_period, ..last.evidence })
         }
-        [] => (None, last_token.is_some() || data_directory.join(STORE_DIRECTORY_NAME).exists()),
-        _ => (None, true),
+        _ => {
+            let earlier_lineages = list_earlier_lineages(&paths, last_lineage);
+            // After a kill between the writes below, no pair may continue the lineage that has ended.
+            paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
+            (rand::random(), LineageEvidence { verified_period: rand::random(), earlier_lineages })
+        }
     };
-    if lineage.is_none() {
-        // After a kill between the writes below, no pair may continue the lineage that has ended.
-        paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
-    }
-    let (lineage, token) = (lineage.unwrap_or_else(rand::random), rand::random());
+    let token: u64 = rand::random();
     // The next start draws a new lineage if one of these is outdated, so they need no sync.
-    if let Some(Err(error)) = token_path.map(|path| write_token(path, token)) {
+    if let Some(Err(error)) = token_path.map(|path| write_token(path, &format!("{token}-{lineage}"))) {
         tracing::debug!(%error, ?token_path, "cannot write the token of the start");
     }
     for path in &paths {
-        if let Err(error) = write_record(path, StartRecord { lineage, follows_restore, token: Some(token) }) {
+        if let Err(error) = write_record(path, StartRecord { lineage, evidence, token: Some(token) }) {
             tracing::debug!(%error, path = %path.display(), "cannot write the lineage");
         }
     }
-    lineage
+    (lineage, evidence)
 }
 
 /// `None` if `path` or its marker is missing or damaged.
 fn read_evidence(path: &Path, last_token: Option<u64>) -> Option<Evidence> {
-    let bytes = fs::read(path).ok()?;
-    let (record, recorded): (StartRecord, MarkerIdentity) = match read_checksummed(&mut Reader::new(&bytes)) {
-        Ok(content) => postcard::from_bytes(content).ok()?,
-        Err(_) => parse_released_record(&bytes)?,
-    };
+    let (record, recorded) = read_record(path)?;
     let marker = read_marker(&get_marker_path(path)).ok()?;
     let is_unchanged = marker.change_time == recorded.change_time;
     let is_same_marker = marker.inode == recorded.inode
@@ -117,13 +112,43 @@ fn read_evidence(path: &Path, last_token: Option<u64>) -> Option<Evidence> {
     Some(if is_restart { Evidence::Restarted(record) } else { Evidence::Replaced })
 }
 
+fn read_record(path: &Path) -> Option<(StartRecord, MarkerIdentity)> {
+    let bytes = fs::read(path).ok()?;
+    match read_checksummed(&mut Reader::new(&bytes)) {
+        Ok(content) => postcard::from_bytes(content).ok(),
+        Err(_) => parse_released_record(&bytes),
+    }
+}
+
+/// The token of the device's last start, and its lineage.
+fn read_token(path: &Path) -> Option<(u64, u64)> {
+    let target = fs::read_link(path).ok()?;
+    let (token, lineage) = target.to_str()?.split_once('-')?;
+    token.parse().ok().zip(lineage.parse().ok())
+}
+
+/// The `last_lineage` of the token, and those that the files at `paths` name, the latest first.
+fn list_earlier_lineages(paths: &[PathBuf], last_lineage: Option<u64>) -> [Option<u64>; 4] {
+    let mut lineages = Vec::from_iter(last_lineage);
+    for (record, _) in paths.iter().filter_map(|path| read_record(path)) {
+        for lineage in
+            [record.lineage].into_iter().chain(record.evidence.earlier_lineages.into_iter().flatten())
+        {
+            if !lineages.contains(&lineage) {
+                lineages.push(lineage);
+            }
+        }
+    }
+    std::array::from_fn(|index| lineages.get(index).copied())
+}
+
 /// Release 0.6 wrote `LINEAGE INODE SECONDS.NANOSECONDS` and a newline, without a checksum.
 fn parse_released_record(bytes: &[u8]) -> Option<(StartRecord, MarkerIdentity)> {
     let fields = Vec::from_iter(str::from_utf8(bytes).ok()?.strip_suffix('\n')?.split([' ', '.']));
     let [lineage, inode, seconds, nanoseconds] = fields[..] else { return None };
     let change_time = (seconds.parse().ok()?, nanoseconds.parse().ok()?);
     Some((
-        StartRecord { lineage: lineage.parse().ok()?, follows_restore: true, token: None },
+        StartRecord { lineage: lineage.parse().ok()?, evidence: LineageEvidence::default(), token: None },
         MarkerIdentity { inode: inode.parse().ok()?, change_time, birth_time: None },
     ))
 }
@@ -181,9 +206,9 @@ mod unix {
     }
 
     /// The token is the target of a symbolic link, which takes no page of memory.
-    pub fn write_token(path: &Path, token: u64) -> io::Result<()> {
+    pub fn write_token(path: &Path, token: &str) -> io::Result<()> {
         let _ = fs::remove_file(path);
-        symlink(token.to_string(), path)
+        symlink(token, path)
     }
 }
 
@@ -198,7 +223,7 @@ fn read_times(_: &Path) -> io::Result<[FileTime; 2]> {
 }
 
 #[cfg(not(unix))]
-fn write_token(_: &Path, _: u64) -> io::Result<()> {
+fn write_token(_: &Path, _: &str) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

@@ -9,20 +9,19 @@ struct Device {
 }
 
 impl Device {
-    /// With `is_restored`, its first start finds a store without the files of a lineage.
-    fn new(is_restored: bool) -> Self {
+    fn new() -> Self {
         let root = tempfile::tempdir().unwrap();
         let directory = root.path().join("parent/data");
-        fs::create_dir_all(directory.join(if is_restored { STORE_DIRECTORY_NAME } else { "" })).unwrap();
+        fs::create_dir_all(&directory).unwrap();
         Self { root, directory }
     }
 
-    fn start_in(&self, directory: &Path) -> u64 {
+    fn start_in(&self, directory: &Path) -> (u64, LineageEvidence) {
         renew_lineage_with(directory, Some(&self.root.path().join("token")))
     }
 
     fn start(&self) -> u64 {
-        self.start_in(&self.directory)
+        self.start_in(&self.directory).0
     }
 
     fn start_after_reboot(&self) -> u64 {
@@ -58,7 +57,7 @@ impl Device {
 #[test]
 fn a_restart_keeps_the_lineage_and_a_restore_ends_it() {
     for start in [Device::start, Device::start_after_reboot] {
-        let device = Device::new(true);
+        let device = Device::new();
         let first = start(&device);
         let backup = fs::read(device.directory.join(FILE_NAMES[0])).unwrap();
         device.wait_for_later_file_time();
@@ -70,7 +69,7 @@ fn a_restart_keeps_the_lineage_and_a_restore_ends_it() {
 
 #[test]
 fn a_start_from_other_files_ends_the_lineage() {
-    let (device, other_directory) = (Device::new(true), tempfile::tempdir().unwrap());
+    let (device, other_directory) = (Device::new(), tempfile::tempdir().unwrap());
     let first = device.start();
     device.start_in(other_directory.path());
     let second = device.start();
@@ -79,18 +78,31 @@ fn a_start_from_other_files_ends_the_lineage() {
 }
 
 #[test]
-fn a_reboot_ends_a_lineage_that_no_restore_has_begun() {
-    let device = Device::new(false);
+fn a_reboot_ends_only_the_verified_period() {
+    let device = Device::new();
+    let (lineage, evidence) = device.start_in(&device.directory);
+    assert_eq!(device.start_in(&device.directory), (lineage, evidence));
+    assert_eq!(device.start_after_reboot(), lineage);
+    assert_ne!(device.start_in(&device.directory).1.verified_period, evidence.verified_period);
+}
+
+#[test]
+fn a_restore_lists_the_lineages_of_the_token_and_of_the_backup() {
+    let (device, backup) = (Device::new(), tempfile::tempdir().unwrap());
     let first = device.start();
-    assert_eq!(device.start(), first);
-    let second = device.start_after_reboot();
-    assert_ne!(second, first);
-    assert_ne!(device.start_after_reboot(), second);
+    fs::copy(device.directory.join(FILE_NAMES[0]), backup.path().join(FILE_NAMES[0])).unwrap();
+    let (second, _) = device.start_in(tempfile::tempdir().unwrap().path());
+    for _ in 0..2 {
+        assert_eq!(
+            device.start_in(backup.path()).1.earlier_lineages,
+            [Some(second), Some(first), None, None]
+        );
+    }
 }
 
 #[test]
 fn one_missing_or_damaged_file_keeps_the_lineage() {
-    let device = Device::new(true);
+    let device = Device::new();
     let first = device.start();
     for path in device.list_paths() {
         fs::remove_file(&path).unwrap();
@@ -108,7 +120,7 @@ fn one_missing_or_damaged_file_keeps_the_lineage() {
 
 #[test]
 fn a_file_of_release_0_6_keeps_the_lineage() {
-    let device = Device::new(false);
+    let device = Device::new();
     let [path, marker_path] = ["lineage", "lineage.marker"].map(|name| device.directory.join(name));
     fs::write(&marker_path, "").unwrap();
     let MarkerIdentity { inode, change_time: (seconds, nanoseconds), .. } =
@@ -121,7 +133,7 @@ fn a_file_of_release_0_6_keeps_the_lineage() {
 #[test]
 fn a_move_ends_the_lineage_unless_the_token_shows_no_other_start() {
     for moved in ["parent", "parent/data", "parent/data/lineage.marker"] {
-        let device = Device::new(true);
+        let device = Device::new();
         let (first, path) = (device.start(), device.root.path().join(moved));
         device.move_away_and_back(&path);
         assert_eq!(device.start(), first, "{moved}");
@@ -136,7 +148,7 @@ fn a_move_ends_the_lineage_unless_the_token_shows_no_other_start() {
 #[expect(clippy::disallowed_methods, reason = "the result says whether files have birth times")]
 fn a_recursive_chown_keeps_the_lineage_if_files_have_birth_times() {
     for start in [Device::start, Device::start_after_reboot] {
-        let device = Device::new(true);
+        let device = Device::new();
         let (first, metadata) = (start(&device), fs::metadata(&device.directory).unwrap());
         let owner = Some(std::os::unix::fs::MetadataExt::uid(&metadata));
         device.wait_for_later_file_time();
@@ -149,7 +161,7 @@ fn a_recursive_chown_keeps_the_lineage_if_files_have_birth_times() {
 
 #[test]
 fn a_busy_parent_directory_keeps_the_lineage() {
-    let (device, is_finished) = (Device::new(true), AtomicBool::new(false));
+    let (device, is_finished) = (Device::new(), AtomicBool::new(false));
     let first = device.start();
     let lineages = std::thread::scope(|scope| {
         scope.spawn(|| {

@@ -112,12 +112,14 @@ impl Node {
         let (listen_address, listen_error) = (listener.address(), listener.watch_error());
 
         let (clock, shutdown) = (Arc::new(Clock::new(config.clock_offset_s)), CancellationToken::new());
+        let (lineage, lineage_evidence) = crate::lineage::renew_lineage(&config.data_directory, &info);
         let replica_config = ReplicaConfig {
             relay_budget_bytes: config.relay_budget_bytes,
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
             tuning: crate::session::create_tuning(info.is_archive),
-            lineage: crate::lineage::renew_lineage(&config.data_directory, &info),
+            lineage,
+            lineage_evidence,
             secret: derive_secret(&identity.seed),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };

@@ -21,12 +21,11 @@ use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::{DeviceInfo, DiskStore, Error, Result, attachments, read_device_info};
 
 /// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
-const OMITTED_PREFIXES: [&str; 11] = [
+const OMITTED_PREFIXES: [&str; 10] = [
     "api-address",
     "board-mirror",
     "history-index",
     "identity.pem.copy",
-    "lineage",
     "lock",
     super::log_mirror::DIRECTORY_NAME,
     "lost+found",

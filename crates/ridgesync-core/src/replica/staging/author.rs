@@ -1,6 +1,7 @@
 //! The ids that one run of a device allocates.
 
 use crate::items::SEALED_PREFIX;
+use crate::replica::LineageEvidence;
 use crate::state::State;
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, Dot, DotSet, WriterId};
@@ -10,6 +11,7 @@ use crate::{BoardId, Dot, DotSet, WriterId};
 pub struct Author {
     seed: u64,
     lineage: u64,
+    lineage_evidence: LineageEvidence,
     /// The number of values drawn from `seed`.
     draw_count: u64,
     /// The writer of this run, once it has committed.
@@ -22,11 +24,12 @@ pub struct Author {
 }
 
 impl Author {
-    /// See [`ReplicaConfig`](crate::ReplicaConfig) for `seed` and `lineage`.
-    pub fn new(seed: u64, lineage: u64) -> Self {
+    /// See [`ReplicaConfig`](crate::ReplicaConfig) for the parameters.
+    pub fn new(seed: u64, lineage: u64, lineage_evidence: LineageEvidence) -> Self {
         let mut author = Self {
             seed,
             lineage,
+            lineage_evidence,
             draw_count: 0,
             writer: None,
             failed_writer: None,
@@ -39,7 +42,7 @@ impl Author {
 
     /// An author for a second replica of this device, which leaves the repairs to the first. `seed` must be new.
     pub fn create_passive_copy(&self, seed: u64) -> Self {
-        Self { is_passive: true, ..Self::new(seed, self.lineage) }
+        Self { is_passive: true, ..Self::new(seed, self.lineage, self.lineage_evidence) }
     }
 
     pub fn seed(&self) -> u64 {
@@ -48,6 +51,10 @@ impl Author {
 
     pub fn lineage(&self) -> u64 {
         self.lineage
+    }
+
+    pub fn lineage_evidence(&self) -> LineageEvidence {
+        self.lineage_evidence
     }
 
     /// Whether another replica writes this device's repairs, translations and reports of lost entries.
