@@ -43,7 +43,7 @@ impl Node {
     ) -> Result<SubmittedAlert> {
         let (name, is_refused) = (self.info().name.clone(), self.host().own_revocation.is_recorded());
         let (access, request) = (self.0.access.clone(), (boards.clone(), text.clone(), request_id.clone()));
-        let write = self.writer().write_once(request_id.clone(), move |context| {
+        let write = self.writer().write_alert(request_id.clone(), move |context| {
             let (boards, text, request_id) = &request;
             let (replica, request_id) = (context.replica, request_id.as_deref());
             let is_repeated = request_id.map(|id| replica.find_request(id)).transpose()?.flatten().is_some();
@@ -72,7 +72,9 @@ impl Node {
             return Err(ReplicaError::from(AlertError::NotFound(id)).into());
         }
         let name = self.info().name.clone();
-        self.writer().write(move |context| context.replica.acknowledge_alert(id, &name, context.now)).await
+        self.writer()
+            .write_alert(None, move |context| context.replica.acknowledge_alert(id, &name, context.now))
+            .await
     }
 
     /// The alerts that were sent here or name an active or joining board, oldest first.

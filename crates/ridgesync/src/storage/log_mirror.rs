@@ -27,11 +27,15 @@ const DOTS_EXTENSION: &str = "dots";
 /// A segment is full from this length on.
 const SEGMENT_LENGTH: u64 = 4 << 20;
 
-/// The most entries of one append.
-const BATCH_COUNT: u32 = 2_048;
+/// The entries of the first batch, and the most of any. A batch has about [`SEGMENT_LENGTH`] bytes if its entries resemble the last ones.
+const FIRST_BATCH_COUNT: u32 = 64;
+const MAX_BATCH_COUNT: u32 = 2_048;
 
 /// Maintenance appends the missing entries once they exceed this count.
 const MAX_LAG_COUNT: u64 = 1 << 14;
+
+/// From this many missing bytes on, the writer appends them as soon as it is idle, and commits wait for that in units.
+const MAX_LAG_LENGTH: u64 = 16 << 20;
 
 /// Completes the log mirror of a stopped archive, which a running one does in idle time.
 pub fn update_log_mirror(replica: &Replica<DiskStore>) -> crate::Result<()> {
@@ -54,6 +58,9 @@ pub(super) struct LogMirror {
     is_suspended: bool,
     /// The free bytes that appends leave for a write that has not fitted, until the copy is complete again.
     min_free_bytes: u64,
+    batch_count: u32,
+    /// The store's `entry_byte_count` when an append last left nothing that fits.
+    copied_byte_count: u64,
 }
 
 struct Content {
@@ -74,6 +81,8 @@ impl LogMirror {
             needs_completion: has_own_entries,
             is_suspended: false,
             min_free_bytes: 0,
+            batch_count: FIRST_BATCH_COUNT,
+            copied_byte_count: 0,
         }
     }
 
@@ -84,7 +93,26 @@ impl LogMirror {
             self.sync_entries(dots, store)?;
             (self.needs_completion, self.min_free_bytes) = (self.is_suspended, 0);
         }
+        if !has_more {
+            self.mark_copied(store);
+        }
         Ok(has_more)
+    }
+
+    /// Appends some of the missing `dots`, which the log had earlier. Returns whether more remain and may fit.
+    pub(super) fn append_batch(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
+        self.append_part(dots, store, SpaceMeter::new(store).as_ref())
+    }
+
+    /// Whether the entries of `store` that have no copy may be too long for one unit of work.
+    pub(super) fn has_long_lag(&self, store: &DiskStore) -> bool {
+        // A rebuilt store counts from its own start.
+        store.entry_byte_count.abs_diff(self.copied_byte_count) >= MAX_LAG_LENGTH
+    }
+
+    /// Ends [`LogMirror::has_long_lag`] until `store` has grown again.
+    pub(super) fn mark_copied(&mut self, store: &DiskStore) {
+        self.copied_byte_count = store.entry_byte_count;
     }
 
     /// Whether an earlier commit can follow a missing one of `dots`, or the next commit would have to append too many.
@@ -110,10 +138,15 @@ impl LogMirror {
         }
         self.is_suspended = false;
         let missing = dots.difference(&self.load_content().dots);
-        if let Some(ranges) = missing.split_ranges(Dot::default(), BATCH_COUNT).next() {
+        let (batch_count, length) = (u64::from(self.batch_count), self.get_length());
+        if let Some(ranges) = missing.split_ranges(Dot::default(), self.batch_count).next() {
             self.append_entries(&ranges, store, meter)?;
+            let entry_length =
+                self.get_length().saturating_sub(length) / batch_count.min(missing.count_dots());
+            let next_count = (SEGMENT_LENGTH / entry_length.max(1)).min(4 * batch_count);
+            self.batch_count = next_count.clamp(1, MAX_BATCH_COUNT.into()) as u32;
         }
-        Ok(!self.is_suspended && missing.count_dots() > BATCH_COUNT.into())
+        Ok(!self.is_suspended && missing.count_dots() > batch_count)
     }
 
     /// Makes a copy of each of `dots` in `store` durable, as far as the measured space allows.

@@ -8,7 +8,7 @@ use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Membership, RecoveryReco
 use super::board_mirror::BoardMirror;
 use super::log_mirror::LogMirror;
 use crate::DiskStore;
-use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror};
+use crate::storage::store::{MirrorRecord, decode_mirror, read_mirror, read_mirror_end};
 
 /// The mirror is trimmed when it has grown by this many bytes.
 const TRIM_LENGTH: u64 = 16 << 20;
@@ -115,18 +115,17 @@ pub(super) fn trim_mirror(
     {
         return Ok(());
     }
-    let mut bytes = read_mirror(&store.directory_lock().path)?;
+    let data_directory = &store.directory_lock().path;
     // The mirror then has the only durable copy of another device's entry.
-    let is_foreign =
-        |record| matches!(record, MirrorRecord::Entry { dot, .. } if dot.writer.device() != store.device);
-    if store.is_in_memory() && decode_mirror(&bytes).any(is_foreign) {
+    let is_foreign = |record: MirrorRecord<'_>| matches!(record, MirrorRecord::Entry { dot, .. } if dot.writer.device() != store.device);
+    if store.is_in_memory() && decode_mirror(&read_mirror(data_directory)?).any(is_foreign) {
         return Ok(());
     }
     if view.is_archive() {
         log_mirror.sync_entries(&view.whole_dots().select_device(store.device), store)?;
     }
     // Decoding skips the partial record at the start.
-    bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
+    let mut bytes = read_mirror_end(data_directory, KEPT_LENGTH)?;
     let required = match board_mirror.sync_visible_cut(store) {
         Some(cut) => view.find_own_dots_to_mirror(&cut).difference(&archived.intersection(&cut)),
         None => DotSet::new(),

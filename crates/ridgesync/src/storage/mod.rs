@@ -63,6 +63,8 @@ pub(crate) struct Storage {
     board_mirror: BoardMirror,
     /// Only an archive writes it.
     log_mirror: LogMirror,
+    /// The log at the time when the waiting commits began to wait for its copy.
+    awaited_dots: Option<DotSet>,
     loss_marker: LossMarker,
     pending_salvage: PendingSalvage,
     unsaved_peer_names: Vec<(DeviceId, String)>,
@@ -110,6 +112,7 @@ impl Storage {
                 &lock.path,
                 !replica.view().whole_dots().select_device(config.device).is_empty(),
             ),
+            awaited_dots: None,
             loss_marker: LossMarker::open(&replica),
             replica: Some(replica),
             config,
@@ -212,6 +215,7 @@ impl Storage {
                 // The mirror has the unarchived own entries, and a roll-back can still discard the staged ones.
                 let dots = staged.whole_dots().difference(&own.difference(flushed.archived_cut()));
                 self.log_mirror.sync_entries(&dots, replica.store()).inspect_err(|_| replica.roll_back())?;
+                self.log_mirror.mark_copied(replica.store());
             }
         }
         self.flush()

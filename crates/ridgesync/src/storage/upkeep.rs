@@ -98,7 +98,28 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn extend_log_mirror(&mut self) -> Result<bool, StoreError> {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
-        self.log_mirror.extend_copy(replica.view().whole_dots(), replica.store())
+        let result = self.log_mirror.extend_copy(replica.view().whole_dots(), replica.store());
+        // A failure that no recovery ends must wait for the next maintenance.
+        result.inspect_err(|_| self.log_mirror.mark_copied(replica.store()))
+    }
+
+    /// Whether [`Storage::extend_log_mirror`] should not wait for a maintenance.
+    pub(crate) fn has_long_log_mirror_lag(&self) -> bool {
+        self.config.is_archive && !self.is_full() && self.log_mirror.has_long_lag(self.store())
+    }
+
+    /// Runs one unit of a long copy that a commit would have to make, and returns whether another remains. The commit itself
+    /// copies what has arrived meanwhile, and finds any failure again.
+    pub(crate) fn prepare_log_mirror(&mut self) -> bool {
+        let (awaited_dots, view) = (self.awaited_dots.take(), self.replica().view());
+        if !self.has_long_log_mirror_lag() {
+            return false;
+        }
+        let dots = awaited_dots.unwrap_or_else(|| view.whole_dots().clone());
+        let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
+        let has_more = self.log_mirror.append_batch(&dots, replica.store()) == Ok(true);
+        self.awaited_dots = has_more.then_some(dots);
+        has_more
     }
 
     /// The pass for [`Storage::evict_slots`] that follows a maintenance.

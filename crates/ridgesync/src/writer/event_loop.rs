@@ -1,7 +1,8 @@
 //! The writer thread's schedule.
 //!
 //! It alternates between all waiting local writes, which share one flush, and one short unit of
-//! background work. So a commit waits for at most one unit, and commits cannot starve a catch-up.
+//! background work. So a commit waits for at most one unit, and commits cannot starve a catch-up. On an archive it also
+//! waits for the copy of its past, whose units alternate with alerts and background work.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -75,6 +76,7 @@ impl EventLoop {
         if let Err(error) = self.storage.resume_upkeep() {
             self.handle_failure(&error)?;
         }
+        self.needs_log_mirroring = self.storage.is_log_mirror_lagging();
         while !self.is_stopping || !self.local_writes.is_empty() || self.storage.is_verifying_mirror() {
             if !self.is_stopping {
                 self.receive_requests(&requests);
@@ -162,7 +164,15 @@ impl EventLoop {
         if self.local_writes.is_empty() {
             return Ok(());
         }
-        let writes = self.local_writes.drain(..self.local_writes.len().min(MAX_GROUP_LENGTH)).collect();
+        let mut ready_count = self.local_writes.len();
+        if self.local_writes.iter().any(|write| !write.is_alert()) && self.storage.prepare_log_mirror() {
+            self.local_writes.make_contiguous().sort_by_key(|write| !write.is_alert());
+            ready_count = self.local_writes.partition_point(|write| write.is_alert());
+        }
+        if ready_count == 0 {
+            return Ok(());
+        }
+        let writes = self.local_writes.drain(..ready_count.min(MAX_GROUP_LENGTH)).collect();
         self.run_write_group(writes)
     }
 
@@ -246,6 +256,7 @@ impl EventLoop {
                     self.storage.flush_and_publish()?
                 }
                 self.needs_advance = false;
+                self.needs_log_mirroring |= self.storage.has_long_log_mirror_lag();
                 self.advance_deadline_ms = self.storage.replica().find_download_deadline_ms(now);
                 self.staged_replies.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
             } else if self.storage.replica().is_flush_due() {

@@ -93,8 +93,28 @@ impl Writer {
         request_id: Option<String>,
         write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
     ) -> Result<T> {
-        self.call(|reply| Request::Local(Box::new(LocalWriteFn { write, request_id, result: None, reply })))
-            .await
+        self.queue_write(request_id, false, write).await
+    }
+
+    /// Like [`Writer::write_once`], for a `write` of alerts. It can overtake the others.
+    pub(crate) async fn write_alert<T: Send + 'static>(
+        &self,
+        request_id: Option<String>,
+        write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T> {
+        self.queue_write(request_id, true, write).await
+    }
+
+    async fn queue_write<T: Send + 'static>(
+        &self,
+        request_id: Option<String>,
+        is_alert: bool,
+        write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T> {
+        self.call(|reply| {
+            Request::Local(Box::new(LocalWriteFn { write, request_id, is_alert, result: None, reply }))
+        })
+        .await
     }
 
     /// Returns once `deliveries` are applied as far as possible, durable and published.

@@ -58,6 +58,9 @@ pub(super) trait LocalWrite: Send {
     /// If the store has an outcome for it, [`LocalWrite::stage`] returns that and stages nothing.
     fn get_request_id(&self) -> Option<&str>;
 
+    /// An alert or its acknowledgement is outside the causal order, so it needs no copy of the log.
+    fn is_alert(&self) -> bool;
+
     /// Sends the kept result if the flush succeeded, and otherwise its error.
     fn reply(self: Box<Self>, flush_result: Result<(), StoreError>);
 }
@@ -65,6 +68,7 @@ pub(super) trait LocalWrite: Send {
 pub(super) struct LocalWriteFn<T, F> {
     pub write: F,
     pub request_id: Option<String>,
+    pub is_alert: bool,
     pub result: Option<Result<T, ReplicaError>>,
     pub reply: Reply<T>,
 }
@@ -83,6 +87,10 @@ where
 
     fn get_request_id(&self) -> Option<&str> {
         self.request_id.as_deref()
+    }
+
+    fn is_alert(&self) -> bool {
+        self.is_alert
     }
 
     fn reply(self: Box<Self>, flush_result: Result<(), StoreError>) {

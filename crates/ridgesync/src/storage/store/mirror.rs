@@ -87,6 +87,19 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> 
     read_intact_content(&data_directory.join(MIRROR_FILE_NAME))
 }
 
+/// The last `max_length` bytes of [`read_mirror`]. Only a failed read makes it read the others.
+pub(crate) fn read_mirror_end(data_directory: &Path, max_length: usize) -> Result<Vec<u8>, StoreError> {
+    let read_end = || -> io::Result<_> {
+        let (mut file, mut bytes) = (File::open(data_directory.join(MIRROR_FILE_NAME))?, Vec::new());
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(max_length as u64)))?;
+        file.read_to_end(&mut bytes).map(|_| bytes)
+    };
+    read_end().or_else(|_| {
+        let mut bytes = read_mirror(data_directory)?;
+        Ok(bytes.split_off(bytes.len().saturating_sub(max_length)))
+    })
+}
+
 /// Like [`read_mirror`], but fails unless most pages are readable, also for a short file: it can be the only copy.
 pub(crate) fn read_mirror_for_recovery(data_directory: &Path) -> Result<Vec<u8>, StoreError> {
     read_content(&data_directory.join(MIRROR_FILE_NAME), false)

@@ -41,7 +41,7 @@ pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{
     MIRROR_FILE_NAME, MirrorRecord, MirrorVerifier, append_to_mirror, decode_mirror, read_intact_content,
-    read_mirror, read_mirror_for_recovery,
+    read_mirror, read_mirror_end, read_mirror_for_recovery,
 };
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
@@ -69,6 +69,8 @@ pub struct DiskStore {
     reader: DiskReader,
     pub(super) device: DeviceId,
     has_removed_own_entries: Cell<bool>,
+    /// The used bytes of the database at the start, and those of all entries that were staged since.
+    pub(super) entry_byte_count: u64,
     lock: DirectoryLock,
 }
 
@@ -146,7 +148,14 @@ impl DiskStore {
         lock: DirectoryLock,
         device: DeviceId,
     ) -> Self {
-        Self { writer: RefCell::new(writer), reader, device, has_removed_own_entries: Cell::new(false), lock }
+        Self {
+            entry_byte_count: writer.get_used_length(),
+            writer: RefCell::new(writer),
+            reader,
+            device,
+            has_removed_own_entries: Cell::new(false),
+            lock,
+        }
     }
 
     /// A handle that reads the committed state from other threads.
@@ -370,6 +379,7 @@ impl Store for DiskStore {
         let entries: Vec<_> = entries.iter().map(Entry::as_ref).collect();
         assert!(entries.is_sorted_by(|left, right| left.dot < right.dot), "entries are not ascending");
         assert!(entries.iter().all(|entry| entry.dot.is_valid()), "an entry has an invalid dot");
+        self.entry_byte_count += entries.iter().map(|entry| entry.body.len() as u64).sum::<u64>();
         let writer = self.writer.get_mut();
         for entry in
             entries.iter().filter(|entry| entry.dot.writer.device() == self.device && entry.is_whole())
