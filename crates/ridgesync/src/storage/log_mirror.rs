@@ -53,7 +53,7 @@ pub(super) struct LogMirror {
     /// No segment below this number gets an append.
     min_segment_number: u64,
     /// Whether acknowledged commits can follow entries that have no synced copy.
-    needs_completion: bool,
+    pub(super) needs_completion: bool,
     /// Whether the last append was left out for lack of space.
     is_suspended: bool,
     /// The free bytes that appends leave for a write that has not fitted, until the copy is complete again.
@@ -88,18 +88,22 @@ impl LogMirror {
 
     /// Appends some of the missing `dots`, and syncs after the last. Returns whether more remain and may fit.
     pub(super) fn extend_copy(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
-        let has_more = self.append_part(dots, store, SpaceMeter::new(store).as_ref())?;
+        let has_more = self.append_batch(dots, store).inspect_err(|_| {
+            // A recovery or the next maintenance resumes the copy.
+            self.needs_completion = true;
+            self.mark_copied(store);
+        })?;
+        if !has_more {
+            self.mark_copied(store);
+        }
         if !has_more && self.needs_completion && !self.is_suspended {
             self.sync_entries(dots, store)?;
             (self.needs_completion, self.min_free_bytes) = (self.is_suspended, 0);
         }
-        if !has_more {
-            self.mark_copied(store);
-        }
         Ok(has_more)
     }
 
-    /// Appends some of the missing `dots`, which the log had earlier. Returns whether more remain and may fit.
+    /// Appends some of the missing `dots` within the measured space, without a sync. Returns whether more remain and may fit.
     pub(super) fn append_batch(&mut self, dots: &DotSet, store: &DiskStore) -> Result<bool, StoreError> {
         self.append_part(dots, store, SpaceMeter::new(store).as_ref())
     }

@@ -31,8 +31,7 @@ use self::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
 pub use self::recovery::{open_replica, open_replica_with};
 use self::store::MirrorVerifier;
 pub(crate) use self::store::{
-    DirectoryLock, STORE_DIRECTORY_NAME, is_space_error, read_checksummed, read_intact_content,
-    write_checksummed,
+    DirectoryLock, is_space_error, read_checksummed, read_intact_content, write_checksummed,
 };
 pub use self::store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};
 pub(crate) use self::unsaved_revocations::UnsavedRevocations;

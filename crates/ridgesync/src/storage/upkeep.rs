@@ -98,9 +98,7 @@ impl Storage {
     /// Runs one unit, and returns whether another remains. Nothing may be staged.
     pub(crate) fn extend_log_mirror(&mut self) -> Result<bool, StoreError> {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
-        let result = self.log_mirror.extend_copy(replica.view().whole_dots(), replica.store());
-        // A failure that no recovery ends must wait for the next maintenance.
-        result.inspect_err(|_| self.log_mirror.mark_copied(replica.store()))
+        self.log_mirror.extend_copy(replica.view().whole_dots(), replica.store())
     }
 
     /// Whether [`Storage::extend_log_mirror`] should not wait for a maintenance.
@@ -112,7 +110,7 @@ impl Storage {
     /// copies what has arrived meanwhile, and finds any failure again.
     pub(crate) fn prepare_log_mirror(&mut self) -> bool {
         let (awaited_dots, view) = (self.awaited_dots.take(), self.replica().view());
-        if !self.has_long_log_mirror_lag() {
+        if !(self.has_long_log_mirror_lag() || self.config.is_archive && self.log_mirror.needs_completion) {
             return false;
         }
         let dots = awaited_dots.unwrap_or_else(|| view.whole_dots().clone());
