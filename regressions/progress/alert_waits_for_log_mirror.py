@@ -11,16 +11,11 @@ from unittest import mock
 import support.faults
 from support.alerts import send_alert
 from support.case import IS_CONTROL, check_condition
-from support.damage import remove_log_mirror
+from support.damage import measure_log_mirror, remove_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_draw, build_random_text, build_set, build_supply
 from support.testbed import wait_until
-
-
-def count_full_segments():
-    return len(list(Path(archive.directory).glob("log-mirror/*.dots")))
-
 
 fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
@@ -37,13 +32,13 @@ with mock.patch.dict(os.environ, LD_PRELOAD=library, SYNC_DELAY_MS="200"):
     archive.start()
 with ThreadPoolExecutor() as executor:
     commit = executor.submit(lambda: IS_CONTROL or archive.commit_operations(build_draw(board, 1)))
-    assert wait_until(lambda: count_full_segments() >= 3, timeout_s=60, interval_s=0.05) is not None
+    assert wait_until(lambda: measure_log_mirror(archive) >= 12_000_000, timeout_s=60, interval_s=0.05) is not None
     send_alert(archive, [board], "fire")
-    alert_count = 0 if IS_CONTROL else count_full_segments()
+    alert_bytes = measure_log_mirror(archive)
     commit.result()
-commit_count = count_full_segments()
+commit_bytes = measure_log_mirror(archive)
 fleet.close()
 check_condition(
-    IS_CONTROL or alert_count < 18 <= commit_count,
-    f"the alert has returned after {alert_count} segments, and the commit after {commit_count}",
+    IS_CONTROL or alert_bytes < 100_000_000 <= commit_bytes,
+    f"the alert has returned after {alert_bytes} copied bytes, and the commit after {commit_bytes}",
 )

@@ -7,6 +7,7 @@ import time
 from pathlib import Path
 
 from support.case import IS_CONTROL, check_condition
+from support.damage import measure_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_draw, build_random_text, build_set, build_supply
@@ -27,7 +28,7 @@ for index in range(1_200):
     tablet.commit_operations(build_set(board, "hose", note=build_random_text(250_000, index)))
 complete_meeting(tablet, archive)
 archive.send_request("POST", "/v1/compact")
-wait_until(lambda: Path(archive.directory, "log-mirror", "60.dots").exists(), timeout_s=60, interval_s=0.2)
+wait_until(lambda: measure_log_mirror(archive) >= 250_000_000, timeout_s=60, interval_s=0.2)
 if IS_CONTROL:
     archive.commit_operations(build_draw(board, 1))
 start_bytes, start_s = count_written_bytes(archive), time.monotonic()

@@ -5,12 +5,11 @@ the copy once the quota is raised (P1, P5). The log has 30 MB, and the quota lea
 import errno
 import os
 import signal
-from pathlib import Path
 from unittest import mock
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
-from support.damage import remove_log_mirror
+from support.damage import measure_log_mirror, remove_log_mirror
 from support.faults import Faults
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
@@ -20,7 +19,7 @@ from support.testbed import wait_until
 
 def has_log_mirror():
     archive.send_request("POST", "/v1/compact")
-    return Path(archive.directory, "log-mirror", "6.dots").exists()
+    return measure_log_mirror(archive) >= 32_000_000
 
 
 fleet = Fleet()

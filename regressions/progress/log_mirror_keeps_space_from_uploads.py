@@ -4,6 +4,7 @@ The mirror has 30 MB, the upload 20 MB, and the disk is full. The control leaves
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
+from support.damage import measure_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting
 from support.operations import build_create, build_draw, build_large_task, build_supply
@@ -16,9 +17,9 @@ def upload_entries():
     return find_count(archive, board, "hose") == 37
 
 
-def has_log_mirror():
+def has_log_mirror(byte_count=50_000_000):
     archive.send_request("POST", "/v1/compact")
-    return (volume.path / "log-mirror" / "6.dots").exists()
+    return measure_log_mirror(archive) >= byte_count
 
 
 fleet = Fleet()
@@ -31,7 +32,7 @@ for index in range(600):
     tablet.commit_operations(build_large_task(board, f"task-{index}", 50_000))
 complete_meeting(tablet, archive)
 archive.commit_operations(build_create(board, "small"))
-assert has_log_mirror()
+assert has_log_mirror(30_000_000)
 for index in range(400):
     tablet.commit_operations(build_large_task(board, f"upload-{index}", 50_000))
 tablet.commit_operations(build_draw(board, 3))

@@ -6,7 +6,7 @@ import signal
 
 from support.api import find_active_count
 from support.case import IS_CONTROL, check_condition
-from support.damage import flip_byte, get_database_path
+from support.damage import flip_byte, get_database_path, measure_log_mirror
 from support.fleet import Fleet
 from support.meetings import add_holder, complete_meeting, sync_through
 from support.operations import build_create, build_draw, build_large_task, build_random_text, build_set, build_supply
@@ -14,14 +14,10 @@ from support.testbed import wait_until
 from support.volumes import Volume
 
 
-def measure_log_mirror():
-    return sum(path.stat().st_size for path in (volume.path / "log-mirror").iterdir() if not path.suffix)
-
-
 def has_released_space():
     volume.fill_space(free_bytes=0)
     archive.attempt_commit(build_set(board, "task", status="done"))
-    return measure_log_mirror() == 0
+    return measure_log_mirror(archive) == 0
 
 
 fleet = Fleet()
@@ -39,7 +35,7 @@ author.kill()
 archive.commit_operations(build_draw(board, 10))
 archive.send_request("POST", "/v1/compact")
 archive.kill(signal.SIGTERM)
-assert measure_log_mirror() > 10_000_000
+assert measure_log_mirror(archive) > 10_000_000
 path = get_database_path(archive)
 if not IS_CONTROL:
     flip_byte(path, max(path.read_bytes().find(note[start : start + 16].encode()) for start in (9_000, 9_100)))
