@@ -1,6 +1,5 @@
-"""Expected: the store's memory does not depend on the size of the log (S6). Without the fix: once an archive has a
-tablet's backlog, `trim_mirror` reads the whole mirror to keep its last 4 MiB. In the control no archive gets the
-backlog.
+"""Expected: the store's memory does not depend on the size of the log (S6). Open: once an archive has a tablet's
+backlog, the tablet's peak memory is as large as that. In the control no archive gets the backlog.
 """
 
 import re
