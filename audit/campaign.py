@@ -349,6 +349,13 @@ class Campaign:
             require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
         return boards
 
+    def read_refilled_archives(self) -> None:
+        """Records a read of each damaged archive. After convergence, its log must have every value again."""
+        for client in self.clients.values():
+            if client.node.is_archive and client.is_damaged:
+                self.history.append("refill", client.node.name)
+                client.read_boards()
+
     def check_idle_days(self, expected: dict[str, Items]) -> None:
         """Expiry and eviction must not change what any board shows."""
         for duration_s in IDLE_DURATIONS_S:
@@ -381,6 +388,7 @@ class Campaign:
             self.run_load(duration_s)
             Checker(self.history).check_records()
             boards = self.wait_for_convergence()
+            self.read_refilled_archives()
             self.check_idle_days(boards)
             checker = Checker(self.history)
             checker.check_records()

@@ -101,6 +101,8 @@ class Checker:
         self.previous_reads: dict[str, dict[str, int]] = {}
         # Damage is found at any later time, and the device may then show an older state.
         self.damaged: set[str] = set()
+        # Damage can remove an expired value from an archive's log, until meetings have refilled that.
+        self.incomplete_logs: set[str] = set()
         self.acknowledged = 0
         self.refused = sum(1 << record["index"] for record in history.records if record["kind"] == "refuse")
         self.losable = 0
@@ -155,6 +157,9 @@ class Checker:
                     self.is_order_lost = True
                 case "damage":
                     self.damaged.add(device)
+                    self.incomplete_logs.add(device)
+                case "refill":
+                    self.incomplete_logs.discard(device)
                 case "read":
                     context = f"record {position}, {device}"
                     self.check_read(context, device, record["shown"])
@@ -162,8 +167,7 @@ class Checker:
                         continue
                     self.horizon_s = max(self.horizon_s, record.get("horizon_s", -math.inf))
                     if "copies" in record:
-                        # Damage can remove an expired value from an archive's log until another returns it.
-                        has_whole_log = record.get("is_archive", False) and device not in self.damaged
+                        has_whole_log = record.get("is_archive", False) and device not in self.incomplete_logs
                         self.tasks.check_read(context, record["shown"], record["copies"], has_whole_log)
                     self.check_ages(context, record.get("ages", {}), record["shown"])
                     if record["events"] is not None:

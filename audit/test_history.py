@@ -80,20 +80,26 @@ class CheckerTest(unittest.TestCase):
                 check_copies(shown, *copies)
 
     def test_accepts_a_pending_task_without_a_birth_only_for_an_expired_value(self) -> None:
-        def check_copy(horizon_s: float, is_archive: bool = False, is_damaged: bool = False) -> None:
+        def check_copy(horizon_s: float, is_archive: bool = False, log_events: tuple[str, ...] = ()) -> None:
             history = create_history()
             history.initial_boards["task"], history.has_births = "X", False
             history.begin_transaction("deleter", [{"op": "delete", "board": "X", "item": "task"}])
-            if is_damaged:
-                history.append("damage", "reader")
+            for kind in log_events:
+                history.append(kind, "reader")
             copies = {"task": [Copy("Y", {}, ["version"])]}
             details = {"copies": copies, "horizon_s": horizon_s, "is_archive": is_archive}
             history.append("read", "reader", shown={"X": 0b101, "Y": 1}, events=None, **details)
             Checker(history).check_records()
 
         check_copy(100)
-        check_copy(100, is_archive=True, is_damaged=True)
-        for arguments in ((-100, False), (100, True), (-100, True, True)):
+        check_copy(100, is_archive=True, log_events=("damage",))
+        check_copy(100, is_archive=True, log_events=("damage", "refill", "damage"))
+        for arguments in (
+            (-100, False),
+            (100, True),
+            (-100, True, ("damage",)),
+            (100, True, ("damage", "refill")),
+        ):
             with self.subTest(arguments), self.assertRaisesRegex(Violation, "pending"):
                 check_copy(*arguments)
 

@@ -72,7 +72,10 @@ def check_crashes_around_checkpoints(fleet: Fleet) -> None:
 
 @register_case
 def check_data_directory_protection(fleet: Fleet) -> None:
-    """Files are private. A second node and two damaged copies of the identity are refused without effect."""
+    """Files are private. A second node and two damaged copies of the identity are refused without effect.
+
+    A start restores one damaged copy.
+    """
     node = fleet.add_node("tablet")
     board = share_board(node)
     for path in (node.directory, *node.directory.rglob("*")):
@@ -90,7 +93,14 @@ def check_data_directory_protection(fleet: Fleet) -> None:
     node.stop()
     identity_path = node.directory / "identity.pem"
     identity = identity_path.read_bytes()
-    for path in (identity_path, node.directory / "identity.pem.copy"):
+    paths = (identity_path, node.directory / "identity.pem.copy")
+    for path in paths:
+        path.write_bytes(identity[: len(identity) // 2])
+        node.start()
+        require("task" in node.read_items(board), f"saved: damage to {path.name} lost a transaction")
+        node.stop()
+        require(all(copy.read_bytes() == identity for copy in paths), f"a start did not restore {path.name}")
+    for path in paths:
         path.write_bytes(identity[: len(identity) // 2])
     require_refused_start("identity.pem")
     identity_path.write_bytes(identity)

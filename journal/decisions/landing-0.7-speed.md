@@ -32,7 +32,7 @@ No test of the speed work found a fault. These had none: the panics, the suspend
 - `fleet run` declares fast links local, so it no longer tests their measurement. `--final-relays` ends with four rounds of 30 minutes instead of two of 4.
 - The checker excuses too much in a `no_relay` meeting that is not with an archive. No generated scenario has one.
 
-An independent reading of all 48 cases and audit files of 0.6.0 that have changed found these. None is corrected yet.
+An independent reading of all 48 cases and audit files of 0.6.0 that have changed found these. [A later round](restored-tests.md) has corrected the weaker ones, and decided the doubtful ones by experiment.
 
 | file | finding |
 |---|---|

@@ -44,7 +44,7 @@ These had no independent test: the answers of queries and the command line, the 
 
 ## Left
 
-- The write-off cases reach the substitutes again, on entries of 0.6.0. None was run with its original defect put back, and `expired_history_needs_second_round_trip` still lacks its trigger.
+- The write-off cases reach the substitutes again, on entries of 0.6.0. [A later round](restored-tests.md) has run each with its original defect put back, and given `expired_history_needs_second_round_trip` its trigger.
 - Most mutants of these fixes were never built, and most fixes' costs in time were not measured.
 - Leads without a case: notices made no progress in windows of 6.5 to 9 kB; offered second copies count in no budget of a small disk; `checkpoint_error` outlasts a backup until the next commit;
   no redial followed a loss of the upload direction alone; and one divergence after an archive's restore, with an entry still missing, was not examined.

@@ -1,10 +1,10 @@
 """Expected: the command line exports from a node of 0.4.0 and imports that release's exports (C12).
-Before the fix: each of these failed.
+Before the fix: each of these failed. A write with an unknown query key, which 0.4.0 ignored, is refused without effect.
 """
 
 from support.case import check_condition
 from support.cli import run_cli
-from support.fleet import Fleet
+from support.fleet import ApiError, Fleet
 from support.operations import build_create
 from support.upgrades import use_binary_under_test, use_release_0_4
 
@@ -22,3 +22,12 @@ result = run_cli(target, "import", "-", stdin=exported_text)
 contents = target.read_snapshot()["boards"]
 items = [content["items"] for content in contents.values()]
 check_condition(items == [source.read_items(board)], f"the import gave {items}: {result.stderr!r}")
+
+body = {"ops": [build_create(next(iter(contents)), "t1")]}
+try:
+    target.send_request("POST", "/v1/transactions?x=1", body)
+    check_condition(False, "a write with the query key x is accepted")
+except ApiError as error:
+    check_condition(error.code == "invalid_request", f"a write with the query key x failed with {error}")
+check_condition(target.read_snapshot()["boards"] == contents, "the refused write has changed a board")
+target.send_request("POST", "/v1/transactions", body)

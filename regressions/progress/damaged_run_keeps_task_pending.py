@@ -30,7 +30,10 @@ archive.commit_operations(build_create(source, "task", {"crew": "C-7"}))
 mover, editor = (add_holder(fleet, name, archive, *boards) for name in ("mover", "editor"))
 backup = archive.create_backup()
 editor.commit_operations(build_set(source, "task", status="done"))
-move_id = mover.commit_operations(build_set(source, "task", crew="C-9"), build_move(source, "task", destination))
+move_id = mover.commit_operations(
+    build_set(source, "task", crew="C-9", truck=4), build_move(source, "task", destination)
+)
+# The editor's repair names the stamps of `crew` and `truck`, without their values. Only `truck` needs a substitute.
 complete_meeting(editor, mover)
 sync_through(archive, editor)
 mover.kill()

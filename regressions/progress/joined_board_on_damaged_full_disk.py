@@ -14,6 +14,9 @@ from support.meetings import complete_join, complete_meeting
 from support.operations import build_draw, build_large_task, build_supply
 from support.volumes import Volume
 
+# Their log entries alone would exceed the space that a rebuild can have reserved.
+MAX_DRAW_COUNT = 100_000
+
 
 def try_commit(*operations):
     """Returns whether `tablet` has acknowledged `operations`. Any refusal must be `storage_full`."""
@@ -57,10 +60,15 @@ if not IS_CONTROL:
     tasks = [build_large_task(board, f"refused-{index}", 200_000) for index in range(4)]
     is_saved = try_commit(build_draw(board, 100), *tasks)
     check_condition(not is_saved, "a write without any space is acknowledged")
-    if try_commit(build_draw(board, 10)):
-        expected_count -= 10
-        tablet.kill()
-        check_condition(read_count(tablet.start(), board) == 29, "an acknowledged write is lost")
+    draw_count = 0
+    while try_commit(build_draw(board, 1)):
+        draw_count += 1
+        check_condition(draw_count < MAX_DRAW_COUNT, f"{draw_count} draws without any space are acknowledged")
+    print("acknowledged draws:", draw_count)
+    expected_count -= draw_count
+    tablet.kill()
+    count = read_count(tablet.start(), board)
+    check_condition(count == 39 - draw_count, f"the count is {count} after {draw_count} acknowledged draws from 39")
     volume.free_space()
 tablet.commit_operations(build_draw(board, 2))
 tablet.kill()

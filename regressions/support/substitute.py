@@ -22,11 +22,16 @@ def create_log_gap(fleet: Fleet, archive: Node, board: str, name: str = "note", 
     complete_meeting(retired, archive)
     retired.kill()
     archive.commit_operations(build_set(board, "task", **{name: value}))
-    archive.kill(signal.SIGTERM)
-    remove_log_mirror(archive)
-    path = get_database_path(archive)
-    flip_byte(path, max(path.read_bytes().find(photo[start : start + 32].encode()) for start in (6000, 6100)))
-    archive.start().send_request("GET", f"/v1/boards/{board}/item/history?id=task")
+    destroy_edit(archive, board, photo, remove_log_mirror)
+
+
+def destroy_edit(node: Node, board: str, text: str, remove_second_copy: Callable[[Node], None]) -> None:
+    """Makes `node` lose the entry that has written `text`, of 12,000 characters, to `task` on `board`."""
+    node.kill(signal.SIGTERM)
+    remove_second_copy(node)
+    path = get_database_path(node)
+    flip_byte(path, max(path.read_bytes().find(text[start : start + 32].encode()) for start in (6000, 6100)))
+    node.start().send_request("GET", f"/v1/boards/{board}/item/history?id=task")
 
 
 def run_variants(run_scenario: Callable[..., None]) -> None:

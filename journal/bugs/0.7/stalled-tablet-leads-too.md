@@ -12,5 +12,6 @@ If the local network itself is silent for 500 ms, both still lead: neither can t
 **Test.** `a_tablet_that_stalls_during_its_claim_follows_the_mate_that_leads_meanwhile`. Without the fix the follower's uplink carries 98 kB, and with it under 10 kB.
 
 `links/short_round_trip` then passed 20 of 20 runs on a loaded machine. CI still skips it, since its second cause is a race in the case: a tablet's own reconnect can take the proxy's only connection.
+CI runs [a copy without that race](../../decisions/restored-tests.md#the-crews-download-at-a-short-round-trip).
 
 **Cost.** None without a stall.
