@@ -23,6 +23,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [assignments](decisions/assignments.md) | An assignment is a property of a crew's board, so it needs no new message. A tablet's follower makes its replica set match, and a sync that brings a change runs a second session. |
 | [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
 | [audit-campaigns](decisions/audit-campaigns.md) | The audit's campaigns and cases |
+| [barriers](decisions/barriers.md) | An archive names concurrent entries once, in an entry without slices. Later commits name only that entry. |
 | [baseline](decisions/baseline.md) | Commit `99d2743`, against which later versions are measured. |
 | [batched-repairs](decisions/batched-repairs.md) | An archive builds each task's repair once and on several threads, applies all in one step, and merges a long upload in parts. |
 | [benchmark-methods](decisions/benchmark-methods.md) | How the benchmarks prepare a season and Yrs |
@@ -59,7 +60,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [device-reports](decisions/device-reports.md) | What an archive knows about each device. The arrival rows **superseded** by headquarters-timings. |
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
 | [disk-faults](decisions/disk-faults.md) | Failed reads, failed syncs and quotas. |
-| [fallback](decisions/fallback.md) | A blocked tablet would publish what it has, one source would answer with a bundle, and relays would carry that unread. It is designed and not built. Four open stalls wait for it. |
+| [fallback](decisions/fallback.md) | A tablet without progress publishes its need, one source answers with a bundle, and relays carry that unread and in parts. It ends the stalls that came from ranking snapshots and from small relays. |
 | [fleet-runs-0.6](decisions/fleet-runs-0.6.md) | The largest fleet on one machine, and 4,000 tablets at their real traffic with faults. |
 | [fleet-runs](decisions/fleet-runs.md) | Scenarios on real processes, and what they found. |
 | [forwarding-records](decisions/forwarding-records.md) | Compress the paths of departed tasks, but omit and hash nothing. |
@@ -96,7 +97,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [neighborhoods](decisions/neighborhoods.md) | Which boards a tablet carries for others. Link boards by IP address and the stages **superseded** by gateways and session-streams. |
 | [net-differences](decisions/net-differences.md) | Send each slot's net change. Its codec **superseded** by state-transfer-codec, and the values of hidden slots by move-rules. |
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
-| [notice-exchange](decisions/notice-exchange.md) | Peers compare ranges of keys in turns of limited length, and send each missing notice as soon as the lower keys are settled. Notices are not scoped to boards. |
+| [notice-exchange](decisions/notice-exchange.md) | Peers compare ranges of keys in turns of limited length, and send each missing notice as soon as the lower keys are settled. The notices of other boards follow a tablet's own edits. |
 | [operations](decisions/operations.md) | A backup reads the data directory through a SQLite snapshot, outside the API. A delegate is an intermediate certificate with a range of indexes, which one notice revokes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [promises-0.7](decisions/promises-0.7.md) | The manual's promises for attachments, restricted boards, assignments, generated ids, backups, bundles and enrollment, with the ids that the cases use. |
@@ -119,6 +120,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
+| [replaced-lineages](decisions/replaced-lineages.md) | A lineage continues through a reboot, and a restored directory tells the fleet which lineages it has replaced. |
 | [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation. |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
 | [restricted-board-marker](decisions/restricted-board-marker.md) | The top 16 bits of a restricted board's counter are fixed. A board without that marker is ordinary, and one with it is withheld until its name or a value has arrived. |
@@ -208,16 +210,19 @@ Each has a file of its own.
 - [A verified backup had a damaged attachment](bugs/0.7/backup-verifies-damaged-attachment.md)
 - [A blocked checkpoint counted as a success](bugs/0.7/blocked-checkpoint-is-not-reported.md)
 - [An unread standard error stopped the node](bugs/0.7/blocked-log-blocks-writes.md)
+- [Tablets behind relays stayed blocked without end](bugs/0.7/blocked-tablets-wait-without-end.md)
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
 - [A catch-up took two to three times its backlog in memory](bugs/0.7/catch-up-reads-whole-backlog.md)
 - [The change stream lists forbidden boards](bugs/0.7/change-stream-lists-forbidden-boards.md)
 - [The checker took the past of a written-off entry as delivered](bugs/0.7/checker-credits-past-of-written-off-entries.md)
+- [Closed join requests circulated without end in a live mesh](bugs/0.7/closed-join-requests-circulate.md)
 - [Closed event streams kept their descriptors for 30 s](bugs/0.7/closed-streams-exhaust-descriptors.md)
 - [A closing ended the relaying of its board's alerts](bugs/0.7/closing-ends-relaying-of-alerts.md)
 - [A follower skips the reassignment that arrives with the closing of its crew's board](bugs/0.7/closing-skips-last-assignment.md)
 - [A commit on a board that a recovery left at an older state hid a received write](bugs/0.7/commit-after-damaged-log-hides-past.md)
+- [One commit on an archive copied all of a long upload](bugs/0.7/commit-copies-whole-upload.md)
 - [After the loss of two files, a commit was shown without its device's earlier ones](bugs/0.7/commit-hides-own-past.md)
 - [A commit after the loss of two files hid a received write](bugs/0.7/commit-hides-received-past.md)
 - [A commit on an archive waited seconds for the merge of an upload](bugs/0.7/commit-waits-for-merge.md)
@@ -232,7 +237,9 @@ Each has a file of its own.
 - [A link that was declared local got the encoding of an uplink](bugs/0.7/declared-local-link-gets-compact-encoding.md)
 - [A tablet left a closed board that it had just joined](bugs/0.7/default-join-leaves-closed-board.md)
 - [A tablet looked fresh through an archive that was cut off from the other](bugs/0.7/disconnected-archive-makes-tablet-look-fresh.md)
+- [Meetings brought many times the relay budget](bugs/0.7/downloads-exceed-relay-budget.md)
 - [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
+- [An eviction failed a session with "a transfer repeats entries that the log lacks"](bugs/0.7/evicted-entry-fails-transfer.md)
 - [After an archive's `compact`, a leader's live crew mate got no further edits](bugs/0.7/expiry-before-rebase-stalls-crew-mate.md)
 - [A backlog of expiries took a meeting for every 230 deleted tasks](bugs/0.7/expiry-lags-on-uplinks.md)
 - [An export dropped a pending supply's counters](bugs/0.7/export-drops-pending-counters.md)
@@ -267,7 +274,9 @@ Each has a file of its own.
 - [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
 - [The console named a later item with the same id](bugs/0.7/history-names-later-item.md)
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
+- [A tablet held back more archived transactions than its limit](bugs/0.7/hold-back-exceeds-limit.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
+- [An edit on a hot board carried a vector](bugs/0.7/hot-board-edit-carries-vector.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
 - [A new bundle was called old, and an export omitted assignments silently](bugs/0.7/import-and-export-messages.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
@@ -309,10 +318,13 @@ Each has a file of its own.
 - [An archive asked for the write-off of repairs that nothing needed](bugs/0.7/repairs-wait-for-lost-share.md)
 - [A reply never confirmed an archive's own transactions](bugs/0.7/reply-confirms-nothing-to-archive.md)
 - [Two requests with one 48-bit hash were taken for one](bugs/0.7/request-hash-collision.md)
+- [A restricted board breaks ties between equal stamps at random](bugs/0.7/restricted-board-breaks-ties-at-random.md)
+- [A restricted board listed an equal value as an edit after its closing](bugs/0.7/restricted-board-lists-equal-edit-after-close.md)
 - [A conflict on a restricted board lacks its title](bugs/0.7/restricted-conflict-lacks-title.md)
 - [A retried `assignment set` undoes a later reassignment](bugs/0.7/retried-assignment-undoes-later-one.md)
 - [A retried creation gives a second board](bugs/0.7/retried-board-creation.md)
 - [A repeated draw inside a snapshot counted twice](bugs/0.7/retry-in-snapshot-counts-twice.md)
+- [The notices of one crew's retries delay the edits of another](bugs/0.7/retry-notices-delay-other-boards.md)
 - [The retry of a tablet that is then lost counts twice](bugs/0.7/retry-of-lost-tablet-counts-twice.md)
 - [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
@@ -326,12 +338,15 @@ Each has a file of its own.
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
 - [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
 - [A tablet whose process stalled during its claim downloaded beside its leader](bugs/0.7/stalled-tablet-leads-too.md)
+- [A session was current while another brought its backlog](bugs/0.7/standby-session-is-current-during-backlog.md)
 - [Each status read every request id, and polling it filled the disk](bugs/0.7/status-reads-every-request-id.md)
 - [A substitute beat the reissued value that it stood for](bugs/0.7/substitute-shows-beside-reissue.md)
 - [An id with a suffix preceded the same id without one](bugs/0.7/suffixed-id-precedes-its-stem.md)
+- [The delete of a supply dropped its transaction's `add` and `set`](bugs/0.7/supply-delete-drops-own-writes.md)
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
 - [Every tablet of a meeting writes the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
+- [A tablet's memory grows with its backlog when an archive confirms it](bugs/0.7/trim-reads-whole-mirror.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [Two authors of one attachment behind a courier were never confirmed](bugs/0.7/two-authors-reset-attachment-confirmation.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
