@@ -1,5 +1,5 @@
 """Expected: the pages of a history have concurrent changes in the order of their times, as one long page has.
-Open: pages are cut in the order of stamps. A tablet that shows a fast clock's edit gives its own a later stamp.
+Once: pages were cut in the order of stamps. A tablet that shows a fast clock's edit gives its own a later stamp.
 In the control all clocks are right.
 """
 

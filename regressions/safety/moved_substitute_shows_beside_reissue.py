@@ -1,5 +1,5 @@
-"""Expected: a tablet shows all or none of a reissued transaction (G2). Open: it is from 0.6.0, and the tablet has moved
-the task with an archive's substitutes for its values. Those win until the archive's correction. In the control the
+"""Expected: a tablet shows all or none of a reissued transaction (G2). Once: it is from 0.6.0, and the tablet has moved
+the task with an archive's substitutes for its values. Those won until the archive's correction. In the control the
 transaction is from the binary under test.
 """
 

@@ -44,9 +44,10 @@ def check_whole_reissue(has_late_edit: bool = False, has_later_move: bool = Fals
         crew.commit_operations(build_move(second if "task" in crew.read_items(second) else first, "task", third))
     for peer in (mover, mover, archive, mover, archive):
         crew.sync_with(peer)
-        items = crew.read_items(first) | crew.read_items(second) | crew.read_items(third)
-        fields = items.get("task", {}).get("fields")
-        if fields and "witness" in items:
-            check_condition((fields["priority"], fields.get("crew")) == ("high", 7), f"the crew shows {items}")
+        for node in (mover, crew):
+            items = node.read_items(first) | node.read_items(second) | node.read_items(third)
+            fields = items.get("task", {}).get("fields")
+            if fields and "witness" in items:
+                check_condition((fields["priority"], fields.get("crew")) == ("high", 7), f"{node.name} shows {items}")
     assert "witness" in items, "the reissue has not arrived"
     fleet.close()

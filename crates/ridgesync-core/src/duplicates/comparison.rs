@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::items::{
-    Birth, BoardUpdate, Effect, Operation, SliceOperation, Value, ValueRef, is_counter_marker, parse_slice,
+    Birth, BoardUpdate, Effect, Operation, SliceOperation, Value, ValueRef, is_operation_marker, parse_slice,
     select_repeated_part, strip_suffix,
 };
 use crate::{BoardId, EntryRef, Stamp};
@@ -118,12 +118,12 @@ fn list_arguments<'a>(board: BoardId, operation: &SliceOperation<'a>, stamp: Sta
     if let Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas, .. } = &operation.effect {
         let is_fingerprint = |name| operation.item.is_empty() && BoardUpdate::is_fingerprint_field(name);
         let written =
-            fields.iter().filter(|field| !is_fingerprint(field.name) && !is_counter_marker(field.name));
+            fields.iter().filter(|field| !is_fingerprint(field.name) && !is_operation_marker(field.name));
         arguments.extend(written.map(|field| Argument::Field(field.name, field.value)));
         arguments.extend(deltas.iter().map(|delta| Argument::Addition(board, delta.name, delta.value)));
     }
-    // An `add` writes a marker only if the counter does not exist yet.
-    arguments.retain(|argument| !matches!(argument, Argument::Field(name, _) if is_counter_marker(name)));
+    // A marker depends on the state, and not on the request.
+    arguments.retain(|argument| !matches!(argument, Argument::Field(name, _) if is_operation_marker(name)));
     for argument in &mut arguments {
         if let Argument::Field(_, ValueRef::Text(text)) = argument {
             *text = select_repeated_part(text);

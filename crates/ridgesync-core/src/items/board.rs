@@ -119,17 +119,16 @@ impl BoardState {
 
     /// The board to which the last task with `id` has left `board`, unless that task is known to be deleted.
     pub fn find_departure(&self, board: BoardId, id: &str) -> Option<BoardId> {
-        let departures = self.slots_with_id(id.as_bytes()).filter_map(|slot| {
-            let to = slot.parse().location()?.to_address()?;
-            (to.board != board).then_some((slot.key().birth, to))
-        });
+        let slots = self.slots_with_id(id.as_bytes());
+        let departures =
+            slots.filter_map(|slot| Some((slot.key().birth, slot.parse().find_departure(board)?)));
         let departures = Vec::from_iter(departures);
         // Births order the tasks that one board has created, whatever the clocks of their moves.
         (departures.iter())
             .filter(|(birth, _)| !departures.iter().any(|(other, _)| other.reuses_id_of(*birth)))
-            .map(|(_, to)| to)
+            .map(|(_, departure)| departure)
             .max()
-            .map(|to| to.board)
+            .map(|(_, to)| *to)
     }
 
     /// The ids of the shown tasks, ascending.

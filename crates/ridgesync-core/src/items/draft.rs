@@ -8,7 +8,9 @@ use smallvec::{SmallVec, smallvec};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
-use super::reserved_names::{Target, format_counter_marker, is_counter_marker, is_version_marker};
+use super::reserved_names::{
+    DEPARTURE_FIELD, Target, format_counter_marker, is_operation_marker, is_version_marker,
+};
 use super::value::to_str;
 use super::write_stamps::WriteStamps;
 use super::{
@@ -81,7 +83,7 @@ impl<'a> Draft<'a> {
         check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {id:?}: field name length"))?;
         if name.as_bytes() == FINAL_DELETE_FIELD
             || is_version_marker(name.as_bytes())
-            || is_counter_marker(name.as_bytes())
+            || is_operation_marker(name.as_bytes())
         {
             return Err(OperationError::InvalidRequest(format!(
                 "item {id:?}: field name {name:?} is reserved"
@@ -108,6 +110,10 @@ impl<'a> Draft<'a> {
             absent.name != field.name && Target::parse(absent.name) != Some(Target::Field(field.name))
         });
         *find_or_insert(&mut self.content.fields, field).0 = field;
+    }
+
+    pub fn write_departure_marker(&mut self) {
+        self.write_field(DEPARTURE_FIELD, ValueRef::Null);
     }
 
     pub fn create_counter(&mut self, name: &'a str, value: i64) -> Result<(), OperationError> {
@@ -154,11 +160,7 @@ impl<'a> Draft<'a> {
     }
 
     pub fn to_create(&self) -> Result<Effect<'a>, OperationError> {
-        let fields = self
-            .content
-            .fields
-            .iter()
-            .filter(|field| field.value != ValueRef::Null || is_counter_marker(field.name));
+        let fields = self.list_created_fields();
         let initial = self
             .counters
             .iter()
@@ -198,11 +200,12 @@ impl<'a> Draft<'a> {
         Ok(Effect::Repair { content, locations: smallvec![Location::new(None, stamps.stamp)] })
     }
 
-    /// The source half of the move to `board` of a new task, whose create writes `stamp` there.
-    pub fn to_first_departure(&self, board: BoardId, stamp: Stamp) -> Effect<'a> {
-        let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
+    /// The source half of the move to `board` of a new task, whose create writes `stamps` there.
+    pub fn to_first_departure(&self, board: BoardId, stamps: &WriteStamps<'_>) -> Effect<'a> {
         let address = Address { stamp: Stamp::ZERO, board };
-        let absent = fields.map(|field| AbsentField { name: field.name, stamp, address }).collect();
+        let absent = (self.list_created_fields())
+            .map(|field| AbsentField { name: field.name, stamp: stamps.get_field_stamp(field.name), address })
+            .collect();
         Effect::MoveOut { to: board, content: Content { absent, ..Content::default() } }
     }
 
@@ -234,6 +237,13 @@ impl<'a> Draft<'a> {
             content.fields.iter().map(|field| AbsentField { name: field.name, stamp: field.stamp, address });
         let departure = Content { absent: absent.collect(), ..Content::default() };
         [Effect::MoveOut { to: board, content: departure }, Effect::MoveIn { content }]
+    }
+
+    fn list_created_fields(&self) -> impl Iterator<Item = &StampedField<'a>> {
+        self.content
+            .fields
+            .iter()
+            .filter(|field| field.value != ValueRef::Null || is_operation_marker(field.name))
     }
 
     fn open_counter(&mut self, name: &'a str) -> Result<&mut DraftCounter, OperationError> {

@@ -90,13 +90,16 @@ pub(crate) use properties::build_acceptance;
 pub(crate) use repair::{TaskRepair, build_task_repairs, is_repair, join_repairs};
 pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
-pub use reserved_names::is_counter_marker;
+pub use reserved_names::is_operation_marker;
 pub(crate) use reserved_names::is_removable_marker;
 pub use restoration::{
     LogExtent, LoggedOperation, Restoration, build_provisional_restoration, build_restoration,
     needs_restoration,
 };
-pub(crate) use restoration::{build_value_restoration, has_substituted_copy, may_have_unmarked_substitute};
+pub(crate) use restoration::{
+    build_substitute_correction, build_value_restoration, has_substitute, has_substituted_copy,
+    may_have_unmarked_substitute,
+};
 pub(crate) use sealed_text::select_repeated_part;
 pub use sealed_text::{BoardCipher, SEALED_IDENTITY_LENGTH, SEALED_PREFIX};
 pub use slice::{

@@ -28,6 +28,10 @@ pub(super) const IGNORED_IMPORT_FIELD: &[u8] = b"\0ignored_import";
 /// A tombstone with this prefix and the hash of a name says that an `add` began that counter at 0.
 const COUNTER_PREFIX: &[u8] = b"\0counter:";
 
+/// The stamp of a tombstone with this name orders the task's last departure after that of a namesake, whose stamp is ahead of
+/// the author's clock. A later stamp of the move itself would beat concurrent moves.
+pub(super) const DEPARTURE_FIELD: &[u8] = b"\0departure";
+
 /// The hexadecimal digits of a board in a name.
 const BOARD_LENGTH: usize = 16;
 
@@ -82,7 +86,7 @@ pub(super) fn format_counter_marker(name: &[u8]) -> Vec<u8> {
     [COUNTER_PREFIX, format!("{:08x}", xxhash_rust::xxh3::xxh3_64(name) as u32).as_bytes()].concat()
 }
 
-/// Whether the field `name` only records that an `add` began a counter.
-pub fn is_counter_marker(name: &[u8]) -> bool {
-    name.starts_with(COUNTER_PREFIX)
+/// Whether the field `name` is a tombstone that the engine adds to a client's operation.
+pub fn is_operation_marker(name: &[u8]) -> bool {
+    name.starts_with(COUNTER_PREFIX) || name == DEPARTURE_FIELD
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
-use super::version_dots::derive_restored_version;
+use super::version_dots::{derive_restored_version, get_substitute_rank};
 use super::{
     Address, Birth, BoardMap, Content, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
     SlotData, StampedField, ValueRef,
@@ -303,14 +303,54 @@ fn restore_values(
         let mark = StampedField::new(SUBSTITUTE_FIELD, slot.content.created, ValueRef::Null);
         content.merge_fields(board, [StampedField { arrival: winner.stamp, ..mark }].into_iter());
     }
-    if !content.fields.is_empty() {
-        // The move can be written off while this entry is reissued. Devices of release 0.4 would repair without end if the
-        // arrival of a value were then above every key.
-        let has_moved = winner.stamp != slot.content.created && !matches!(slot.birth, Birth::Supply { .. });
-        let keys = has_moved.then(|| Location::new(Some(board), winner.stamp));
-        restoration.slices.push((board, slot.encode_repair_with_keys(content, keys.into_iter().collect())));
-    }
+    restoration.slices.extend(encode_restored_values(board, slot, content));
     restoration
+}
+
+/// The slice that writes the values of `content`, if it has any, to the task in `slot` on `board`.
+fn encode_restored_values<'a: 'b, 'b>(
+    board: BoardId,
+    slot: &SlotData<'a>,
+    content: Content<'b>,
+) -> Option<(BoardId, Vec<u8>)> {
+    // The move can be written off while this entry is reissued. Devices of release 0.4 would repair without end if the
+    // arrival of a value were then above every key.
+    let winner = Location::find_winning_address(&slot.locations);
+    let has_moved = winner.stamp != slot.content.created && !matches!(slot.birth, Birth::Supply { .. });
+    let keys = has_moved.then(|| Location::new(Some(board), winner.stamp));
+    (!content.fields.is_empty())
+        .then(|| (board, slot.encode_repair_with_keys(content, keys.into_iter().collect())))
+}
+
+/// Whether `slot` has or lists a value whose version is that of a substitute.
+pub(crate) fn has_substitute(slot: &Slot) -> bool {
+    slot.parse()
+        .content
+        .registers(BoardId::default())
+        .any(|register| get_substitute_rank(register.stamp).is_some())
+}
+
+/// The slice that replaces each substitute in the task of the slot of `key` on `board`, whose original is written by one of
+/// the operations `reissued`, or is in `earlier`, a former state of that slot.
+pub(crate) fn build_substitute_correction(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    reissued: &[LoggedOperation<'_>],
+    earlier: Option<&Slot>,
+) -> Option<(BoardId, Vec<u8>)> {
+    let (board, copy) = find_copy(boards, board, key)?;
+    let written = reissued.iter().flat_map(list_versions).filter(|version| version.is_original);
+    let shown = earlier.into_iter().flat_map(|slot| slot.parse().content.fields);
+    let substitutes: BTreeSet<_> = (copy.content.registers(board))
+        .filter(|register| get_substitute_rank(register.stamp).is_some())
+        .map(|register| (register.name, register.stamp))
+        .collect();
+    let originals = written.map(|version| version.field).chain(shown).filter(|field| {
+        get_substitute_rank(field.stamp).is_none() && substitutes.contains(&(field.name, field.stamp))
+    });
+    let (arrival, mut content) = (Location::find_winning_address(&copy.locations).stamp, Content::default());
+    content.merge_fields(board, originals.map(|field| StampedField { arrival, ..field }));
+    encode_restored_values(board, &copy, content)
 }
 
 /// The values that `log` has for the item in `slot`, by field name.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, SizeLimits};
+use super::reserved_names::DEPARTURE_FIELD;
 use super::value::to_str;
 use super::write_stamps::{CommitTime, WriteStamps};
 use super::{
@@ -88,11 +89,11 @@ fn fold_operations(
     check_limit(slices.len(), MAX_BOARD_COUNT, || "board count".into())?;
     let mut effects = Vec::with_capacity(transaction.items.len());
     let mut create_counts = BTreeMap::new();
-    for item in &transaction.items {
+    for mut item in std::mem::take(&mut transaction.items) {
         if limits == SizeLimits::Standard {
             item.draft.check_size()?;
         }
-        transaction.fold_item(item, &mut create_counts, &mut effects)?;
+        transaction.fold_item(&mut item, &mut create_counts, &mut effects)?;
     }
     let mut effects: Vec<_> = effects.iter().collect();
     effects.sort_unstable_by_key(|(board, operation)| (*board, operation.key()));
@@ -102,6 +103,15 @@ fn fold_operations(
     let length = slices.values().map(Vec::len).sum();
     check_limit(length, limits.get_max_transaction_length(), || "encoded transaction length".into())?;
     Ok(slices.into_iter().collect())
+}
+
+impl SlotData<'_> {
+    /// If the task has left `board`, which holds this slot: the stamp that orders that among the departures of its namesakes, and
+    /// the board that has it.
+    pub(super) fn find_departure(&self, board: BoardId) -> Option<(Stamp, BoardId)> {
+        let to = self.location()?.to_address().filter(|to| to.board != board)?;
+        Some((to.stamp.max(self.content.get_stamp(DEPARTURE_FIELD).unwrap_or_default()), to.board))
+    }
 }
 
 /// The state after the operations so far.
@@ -258,13 +268,17 @@ impl<'a> Transaction<'a> {
     /// the key of the first with their id.
     fn fold_item(
         &self,
-        item: &OpenItem<'a>,
+        item: &mut OpenItem<'a>,
         create_counts: &mut BTreeMap<(BoardId, ItemKey<'a>), u32>,
         effects: &mut Vec<(BoardId, SliceOperation<'a>)>,
     ) -> Result<(), OperationError> {
+        let mut stamps = self.choose_stamps(item);
+        if let Some(stamp) = self.choose_departure_stamp(item, stamps.stamp) {
+            item.draft.write_departure_marker();
+            stamps.set_field_stamp(DEPARTURE_FIELD, stamp);
+        }
+        let (item, stamp) = (&*item, stamps.stamp);
         let draft = &item.draft;
-        let stamps = self.choose_stamps(item);
-        let stamp = stamps.stamp;
         let time = self.time.is_ahead().then_some(WriteTime { wall_s: self.time.wall_s, stamp });
         let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {
             let stated_count = match (&effect, self.get_slot(board, key)) {
@@ -327,7 +341,7 @@ impl<'a> Transaction<'a> {
             *create_count += 1;
             add_effect(board, key, draft.to_create()?);
             if board != item.first_board {
-                add_effect(item.first_board, key, draft.to_first_departure(board, stamp));
+                add_effect(item.first_board, key, draft.to_first_departure(board, &stamps));
             }
         }
         Ok(())
@@ -341,6 +355,21 @@ impl<'a> Transaction<'a> {
                 self.time.choose_item_stamps((board, &slot.parse()), &item.draft, item.board != Some(board))
             }
         }
+    }
+
+    /// The stamp of a [`DEPARTURE_FIELD`], if `item` moves with `move_stamp`, and a namesake has left its board with a later one.
+    fn choose_departure_stamp(&self, item: &OpenItem<'a>, move_stamp: Stamp) -> Option<Stamp> {
+        let (board, own_slot) = (item.first_board, item.source.map(|(_, slot)| slot));
+        let is_untranslated = own_slot.is_some_and(|slot| slot.key().birth.is_untranslated());
+        if !self.time.is_ahead() || item.board.is_none_or(|to| to == board) || is_untranslated {
+            return None;
+        }
+        let slots = self.boards.get(&board)?.slots_with_id(item.id.as_bytes());
+        let namesakes = slots.filter(|slot| own_slot.is_none_or(|own| own.key() != slot.key()));
+        let latest =
+            namesakes.filter_map(|slot| slot.parse().find_departure(board)).map(|(stamp, _)| stamp).max()?;
+        let own_stamp = own_slot.and_then(|slot| slot.parse().content.get_stamp(DEPARTURE_FIELD));
+        (latest >= move_stamp.max(own_stamp.unwrap_or_default())).then(|| self.time.follow_stamp(latest))
     }
 
     fn get_slot(&self, board: BoardId, key: ItemKey<'_>) -> Option<&'a Slot> {

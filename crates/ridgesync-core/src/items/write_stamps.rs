@@ -4,7 +4,7 @@
 
 use super::draft::Draft;
 use super::expiry::FINAL_DELETE_FIELD;
-use super::reserved_names::{Target, is_counter_marker, is_version_marker};
+use super::reserved_names::{Target, is_operation_marker, is_version_marker};
 use super::{FieldStamp, ItemKey, ItemKind, SUBSTITUTE_CREATE_STAMP, SlotData};
 use crate::{BoardId, Stamp};
 
@@ -50,6 +50,12 @@ impl<'a> WriteStamps<'a> {
     pub fn get_field_stamp(&self, name: &[u8]) -> Stamp {
         let index = self.fields.binary_search_by_key(&name, |field| field.name);
         index.map_or(self.stamp, |index| self.fields[index].stamp)
+    }
+
+    /// Gives the field `name`, which must have had [`WriteStamps::stamp`], another.
+    pub fn set_field_stamp(&mut self, name: &'a [u8], stamp: Stamp) {
+        self.fields
+            .insert(self.fields.partition_point(|field| field.name < name), FieldStamp { name, stamp });
     }
 }
 
@@ -117,7 +123,7 @@ impl CommitTime<'_> {
                 false => stamp,
             }
         };
-        let fields = draft.list_written_fields().filter(|name| !is_counter_marker(name));
+        let fields = draft.list_written_fields().filter(|name| !is_operation_marker(name));
         let fields = Vec::from_iter(
             fields.map(|name| FieldStamp { name, stamp: find_overwritten(Target::Field(name)) }),
         );

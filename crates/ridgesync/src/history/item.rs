@@ -1,5 +1,7 @@
 //! The history of an item: one page of its changes.
 
+use std::collections::HashMap;
+
 use ridgesync_core::items::Birth;
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, Entry, View};
@@ -11,7 +13,7 @@ use super::losses::{Coverage, mark_losses};
 use super::overrides::OverridingEntries;
 use super::registers::ItemChange;
 use super::scan::{has_complete_log, read_page};
-use super::time_order::sort_by_time;
+use super::time_order::{TimeOrder, sort_by_time};
 use super::types::{HistoryCursor, ItemHistory, ItemHistoryQuery};
 
 /// The reads of the log that one query spends on finding lost values, about 80 ms.
@@ -32,10 +34,10 @@ pub(crate) fn read_item_history(
     let (id, excluded_births) = resolve_id(view, board, &query.id);
     let lineages = Lineages::find(view, reader, index, (board, id), &excluded_births)?;
     // The empty id is that of the board's properties.
-    let mut cursors = lineages.list_cursors(|_| !id.is_empty());
-    let end = query.before.map_or(cursors.len(), |before| cursors.partition_point(|&cursor| cursor < before));
-    let (earlier, later) = cursors.split_at_mut(end);
-    earlier.reverse();
+    let order = TimeOrder::new(&lineages.list_changes(|_| !id.is_empty()), reader)?;
+    let end = query.before.map_or(order.cursors.len(), |before| order.count_earlier(before));
+    let (earlier, later) = order.cursors.split_at(end);
+    let earlier = &Vec::from_iter(earlier.iter().rev().copied())[..];
     let (mut entries, previous) = read_page(reader, earlier, limit)?;
     entries.reverse();
     let describe = |entry: &Entry| ItemChange::new(view, entry.as_ref(), id, &lineages);
@@ -54,9 +56,9 @@ pub(crate) fn read_item_history(
         Ok(all_cursors.len() <= max_read_count)
     };
     let (has_earlier, has_later) = (search_entries(skip_cursors(earlier, previous))?, search_entries(later)?);
-    let first_key = entries.first().map(|entry| (entry.stamp, entry.dot));
-    let (before, after): (Vec<_>, Vec<_>) =
-        overriding.into_entries().partition(|entry| Some((entry.stamp, entry.dot)) < first_key);
+    let mut outside: HashMap<_, _> = overriding.into_entries().map(|entry| (entry.dot, entry)).collect();
+    let [before, after] = [&order.cursors[..end], later]
+        .map(|cursors| Vec::from_iter(cursors.iter().filter_map(|cursor| outside.remove(&cursor.dot))));
     changes.splice(..0, before.iter().map(describe));
     changes.extend(after.iter().map(describe));
 
@@ -68,7 +70,9 @@ pub(crate) fn read_item_history(
     mark_losses(view, &mut changes, &lineages, &coverage, &mut search)?;
     let changes = changes.drain(coverage.page).map(|change| change.change);
     let mut changes = Vec::from_iter(changes.filter(|change| !change.ops.is_empty()));
-    sort_by_time(&mut changes, reader)?;
+    if !order.is_exact {
+        sort_by_time(&mut changes, reader)?;
+    }
     Ok(ItemHistory { changes, previous, is_complete: has_complete_log(view) })
 }
 

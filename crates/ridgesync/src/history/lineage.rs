@@ -78,12 +78,18 @@ impl<'a> Lineages<'a> {
 
     /// The entries of the lineages that satisfy `is_selected`, ascending.
     pub(super) fn list_cursors(&self, is_selected: impl Fn(Birth) -> bool) -> Vec<HistoryCursor> {
+        self.list_changes(is_selected).into_iter().map(|(cursor, _)| cursor).collect()
+    }
+
+    /// Like [`Lineages::list_cursors`], with the wall time of each entry.
+    pub(super) fn list_changes(&self, is_selected: impl Fn(Birth) -> bool) -> Vec<(HistoryCursor, u64)> {
         let postings = self.postings.iter().filter(|(lineage, _)| is_selected(*lineage));
-        let mut cursors =
-            Vec::from_iter(postings.map(|&(_, Posting { stamp, dot, .. })| HistoryCursor { stamp, dot }));
-        cursors.sort_unstable();
-        cursors.dedup();
-        cursors
+        let mut changes = Vec::from_iter(postings.map(|&(_, Posting { stamp, dot, lead_s, .. })| {
+            (HistoryCursor { stamp, dot }, stamp.seconds().saturating_sub(lead_s))
+        }));
+        changes.sort_unstable();
+        changes.dedup_by_key(|(cursor, _)| *cursor);
+        changes
     }
 
     /// Fails with a segment that cannot be read.

@@ -32,7 +32,7 @@ pub(super) struct Coverage {
     pub has_later: bool,
 }
 
-/// Sets `lost` and `is_loss_undetermined` of the page of `changes`, which are ascending by stamp.
+/// Sets `lost` and `is_loss_undetermined` of the page of `changes`, which are in a causal order.
 pub(super) fn mark_losses(
     view: &View,
     changes: &mut [ItemChange],

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ridgesync_core::items::{
     Amount, Birth, Effect, Field, ItemKey, Operation, SliceOperation, Slot, StampedField, find_wall_s,
-    is_counter_marker, parse_slice,
+    is_operation_marker, parse_slice,
 };
 use ridgesync_core::{BoardId, EntryRef, View};
 
@@ -266,7 +266,7 @@ fn push_operations(
     }
     written_fields
         .retain(|field| !(operation.item.is_empty() && field.name.starts_with(FINGERPRINTS_PREFIX)));
-    written_fields.retain(|field| !is_counter_marker(field.name));
+    written_fields.retain(|field| !is_operation_marker(field.name));
     if !written_fields.is_empty() {
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
         output.push_with(|| Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });

@@ -1,5 +1,6 @@
 //! A posting: the fact that an entry changed an item on a board.
 
+use ridgesync_core::items::find_wall_s;
 use ridgesync_core::{BoardId, Dot, EntryRef, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -12,6 +13,8 @@ pub(super) struct Posting {
     pub board: BoardId,
     pub stamp: Stamp,
     pub dot: Dot,
+    /// The seconds by which `stamp` is ahead of its author's clock.
+    pub lead_s: u64,
     /// Distinguishes the items with one id.
     pub birth_hash: u16,
     /// The other board of a move, and otherwise `board`.
@@ -37,6 +40,7 @@ pub(super) fn push_postings(
                 board,
                 stamp: entry.stamp,
                 dot: entry.dot,
+                lead_s: entry.stamp.seconds().saturating_sub(find_wall_s(entry)),
                 birth_hash: hash_birth(operation.birth),
                 linked_board: find_linked_board(entry, board, &operation, &mut sources).unwrap_or(board),
             });

@@ -16,7 +16,7 @@ use crate::files::replace_file;
 use crate::storage::{read_checksummed, write_checksummed};
 
 /// A segment with another version is removed, and its entries are indexed again.
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// About 3.5 KiB.
 const POSTINGS_PER_PAGE: usize = 256;
@@ -61,6 +61,7 @@ struct StoredPosting {
     sequence_offset: u32,
     time_offset_s: u64,
     stamp_counter: u32,
+    lead_s: u64,
     birth_hash: u16,
 }
 
@@ -197,6 +198,7 @@ impl Header {
             sequence_offset: posting.dot.sequence - self.ranges[range_index].1,
             time_offset_s: posting.stamp.seconds() - self.min_time_s,
             stamp_counter: posting.stamp.counter(),
+            lead_s: posting.lead_s,
             birth_hash: posting.birth_hash,
         }
     }
@@ -209,6 +211,7 @@ impl Header {
             board: get_board(stored.board_index)?,
             stamp: Stamp::new(self.min_time_s + stored.time_offset_s, stored.stamp_counter.into()),
             dot: Dot::new(writer, first + stored.sequence_offset),
+            lead_s: stored.lead_s,
             birth_hash: stored.birth_hash,
             linked_board: get_board(stored.linked_board_number.checked_sub(1).unwrap_or(stored.board_index))?,
         })

@@ -25,6 +25,8 @@ struct RandomFleet {
     commits: BTreeMap<Dot, (Operation, DotSet)>,
     random: StdRng,
     now: Time,
+    /// The error of each device's clock at its commits.
+    clock_offsets_s: [i64; 4],
     directories: Vec<TempDir>,
 }
 
@@ -40,7 +42,15 @@ impl RandomFleet {
         let boards: Vec<_> = (0..4).map(|_| replicas[0].create_board("board").unwrap()).collect();
         replicas[0].flush().unwrap();
         let random = StdRng::seed_from_u64(seed);
-        let mut fleet = Self { replicas, boards, commits: BTreeMap::new(), random, now, directories };
+        let mut fleet = Self {
+            replicas,
+            boards,
+            commits: BTreeMap::new(),
+            random,
+            now,
+            clock_offsets_s: [0; 4],
+            directories,
+        };
         for item in TASKS {
             let (board, fields) = (fleet.boards[0], BTreeMap::from([("a".into(), 0.into())]));
             fleet
@@ -56,9 +66,11 @@ impl RandomFleet {
 
     fn commit(&mut self, device: usize, operation: Operation) {
         self.now.wall_s += 1;
+        let now =
+            Time { wall_s: self.now.wall_s.saturating_add_signed(self.clock_offsets_s[device]), ..self.now };
         let replica = &mut self.replicas[device];
         let past = replica.view().visible_cut().clone();
-        let dot = replica.commit(std::slice::from_ref(&operation), None, self.now).unwrap();
+        let dot = replica.commit(std::slice::from_ref(&operation), None, now).unwrap();
         replica.flush().unwrap();
         self.commits.insert(dot, (operation, past));
     }
@@ -172,6 +184,50 @@ fn histories_match_the_commits_with_no_index_a_stale_one_and_a_current_one() {
         assert!(changes.iter().any(|change| !change.lost.is_empty()), "seed {seed} has no conflict");
         assert!(index.get_contents().segments.iter().any(|segment| segment.is_full()));
         fleet.check_histories(&fleet.create_index(), MAX_CHANGE_COUNT);
+    }
+}
+
+#[test]
+fn pages_have_the_order_of_one_long_page_after_wrong_clocks_and_keep_it_when_changes_arrive() {
+    for seed in 0..6 {
+        let mut fleet = RandomFleet::new(seed);
+        let (index, mut earlier_orders) = (fleet.create_index(), TASKS.map(|_| Vec::new()));
+        for _ in 0..5 {
+            fleet.clock_offsets_s =
+                [0; 4].map(|_| *[0, 0, 0, -300, 20, 86_400].choose(&mut fleet.random).unwrap());
+            fleet.run_steps(25);
+            for (item, earlier_order) in TASKS.iter().zip(&mut earlier_orders) {
+                let changes = fleet.read_history(&index, item, MAX_CHANGE_COUNT);
+                fleet.update_index(&index);
+                for limit in [1, 3] {
+                    assert_eq!(
+                        fleet.read_history(&index, item, limit),
+                        changes,
+                        "seed {seed}, limit {limit}"
+                    );
+                }
+                let follows = |later: &HistoryChange, earlier: &HistoryChange| {
+                    fleet.commits[&later.transaction].1.contains(earlier.transaction)
+                };
+                for (position, change) in changes.iter().enumerate().skip(1) {
+                    let previous = &changes[position - 1];
+                    assert!(
+                        !changes[..position].iter().any(|earlier| follows(earlier, change)),
+                        "seed {seed}"
+                    );
+                    assert!(
+                        previous.changed_at_s <= change.changed_at_s || follows(change, previous),
+                        "seed {seed}"
+                    );
+                }
+                let order = Vec::from_iter(changes.iter().map(|change| change.transaction));
+                assert!(
+                    order.iter().filter(|dot| earlier_order.contains(*dot)).eq(&*earlier_order),
+                    "seed {seed}"
+                );
+                *earlier_order = order;
+            }
+        }
     }
 }
 

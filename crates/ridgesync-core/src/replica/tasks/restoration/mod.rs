@@ -8,6 +8,7 @@ mod late_arrivals;
 pub mod lost_versions;
 mod redirections;
 mod released_acceptances;
+mod substitutes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +17,7 @@ use self::late_arrivals::LateArrivalSearch;
 use self::lost_versions::exclude_lost_versions;
 use self::redirections::{RedirectionSearch, issue_redirections};
 use self::released_acceptances::{build_acceptance_repairs, list_reopened_items};
+use self::substitutes::correct_substitutes;
 use super::lost_moves::MoveCheck;
 use super::repair::ImmediateRepair;
 use crate::causality::select_outside_past;
@@ -29,7 +31,7 @@ use crate::items::{
 use crate::replica::staging::Staging;
 use crate::state::State;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, DotSet, Stamp, Time};
+use crate::{BoardId, Dot, DotSet, EntryRef, Stamp, Time};
 
 /// One step reads this many entries, so that sessions do not wait for a long log.
 const MAX_SCANNED_COUNT: u32 = 1 << 17;
@@ -87,6 +89,26 @@ struct LogSearch {
 }
 
 impl LogSearch {
+    fn new(mut slots: Vec<SlotKey>) -> Self {
+        slots.sort();
+        slots.dedup();
+        let operations = slots.iter().map(|(id, ..)| (id.clone(), Vec::new())).collect();
+        Self { slots, operations, ..Self::default() }
+    }
+
+    /// Adds the operations of `entry` on the searched ids, without those that `state` excludes.
+    fn add_entry(&mut self, state: &State, entry: EntryRef<'_>) {
+        let exclusion = state.get_exclusion();
+        for (board, slice) in entry.slices() {
+            for operation in parse_slice(&exclusion.filter_slice(entry, board, slice)) {
+                if let Some(operations) = self.operations.get_mut(operation.item) {
+                    self.requests.extend(entry.request_hash().map(|_| entry.dot));
+                    operation.write(&mut operations.push_mut((board, entry.stamp, entry.dot, Vec::new())).3);
+                }
+            }
+        }
+    }
+
     fn list_operations(&self, id: &[u8]) -> impl Iterator<Item = LoggedOperation<'_>> {
         self.operations[id].iter().filter_map(|(board, stamp, dot, bytes)| {
             let mut logged = LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?);
@@ -140,6 +162,7 @@ impl SlotRestoration {
         move_check: &mut MoveCheck,
     ) -> Result<(), StoreError> {
         exclude_lost_versions(staging, repair)?;
+        correct_substitutes(staging, repair)?;
         self.redirections.run_step(staging, repair)?;
         if let Some(wall_s) = staging.state.freshness().wall_s().filter(|_| self.search.is_none()) {
             let now = Time { wall_s, ..Time::default() };
@@ -319,11 +342,7 @@ impl SlotRestoration {
         if self.search.is_some() || self.queued.is_empty() {
             return self.search.take();
         }
-        let mut slots = std::mem::take(&mut self.queued);
-        slots.sort();
-        slots.dedup();
-        let operations = slots.iter().map(|(id, ..)| (id.clone(), Vec::new())).collect();
-        Some(LogSearch { slots, operations, ..LogSearch::default() })
+        Some(LogSearch::new(std::mem::take(&mut self.queued)))
     }
 }
 
@@ -386,19 +405,9 @@ fn continue_search(staging: &Staging<impl Store>, search: &mut LogSearch) -> Res
             (staging.state.replacements().excluded_dots().clone(), DotSet::new());
         search.operations.values_mut().for_each(Vec::clear);
     }
-    let exclusion = staging.state.get_exclusion();
     let unscanned = staging.state.visible().intersection(staging.state.whole()).difference(&search.scanned);
     let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
-    staging.store.scan_entries(&ranges, &mut |entry| {
-        for (board, slice) in entry.slices() {
-            for operation in parse_slice(&exclusion.filter_slice(entry, board, slice)) {
-                if let Some(operations) = search.operations.get_mut(operation.item) {
-                    search.requests.extend(entry.request_hash().map(|_| entry.dot));
-                    operation.write(&mut operations.push_mut((board, entry.stamp, entry.dot, Vec::new())).3);
-                }
-            }
-        }
-    })?;
+    staging.store.scan_entries(&ranges, &mut |entry| search.add_entry(&staging.state, entry))?;
     search.scanned.insert_all(&ranges.into_iter().collect());
     Ok(unscanned.is_subset(&search.scanned))
 }
