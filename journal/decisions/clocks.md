@@ -27,7 +27,7 @@ all moved tasks. Rows cannot resume, so 128 come first, more in proportion to th
 - Stamps are now dense: (F, w) lies between F and its successor. Expiry addresses and minimum versions had assumed that nothing does.
 
 **Left.** A tablet [may lack bounds after its upgrade](#between-an-upgrade-and-the-first-bounds).
-History sorts concurrent changes by time only within a page.
+History sorted concurrent changes by time only within a page, [until 0.7.0](../bugs/0.7/history-pages-misorder-changes.md).
 
 **Cost.** `fleet benchmark --seed 2029 --tablets 200 --hours 72 --tablet tablet-00000 --unshaped catch-up tablet`, development builds, twice each. The second
 row has all changes of 0.6.0 up to that commit. The share of the stamps was not isolated. A slot without a wrong clock has the same stamp bytes as before.

@@ -10,7 +10,7 @@
 
 *Wrong guess:* the first case passed without a fix, since its lost value happened to sort above the substitute.
 
-**Left.** The address still ranks first. So a substitute that a later move has carried wins until the archive's correction: `safety/moved_substitute_shows_beside_reissue`. Substitutes that 0.6.0 has written keep their rank.
+**Left.** The address still ranks first, which needed [a further fix](moved-substitute-beats-reissue.md). Substitutes that 0.6.0 has written keep their rank.
 
 **Test.** `safety/substitute_shows_beside_reissue`.
 
