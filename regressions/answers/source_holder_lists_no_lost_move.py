@@ -1,5 +1,5 @@
 """Expected: a holder of only the source lists the lost one of two concurrent moves that it shows.
-Once: it listed none until a holder of the lost move's destination had repaired the task. The control has that repair.
+Open: it lists none until a holder of the lost move's destination has repaired the task. The control has that repair.
 """
 
 from support.case import IS_CONTROL, check_condition

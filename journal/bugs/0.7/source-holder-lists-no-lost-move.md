@@ -1,16 +1,21 @@
-# A holder of only the source listed no lost move
+# A holder of only the source lists no lost move
 
-**Found by** the list of known bugs of 0.6.0.
+**Open.** Found by the list of known bugs of 0.6.0.
 
-**How it showed.** A tablet had two concurrent moves of a task out of its board, and listed no conflict until a repair arrived.
+**How it shows.** A tablet has two concurrent moves of a task out of its board, and lists no conflict until a repair arrives.
 
-**Cause.** Only marks were listed, and only a holder of the lost move's destination writes one.
+**Cause.** Only marks are listed, and only a holder of the lost move's destination writes one.
 
-**Fix.** *Wrong guess: the slot would need a further field.* Its task balance is below 0 exactly if it has more departures than arrivals, and until a repair, the keys above its last arrival are those
-departures. The listing reads them from the due slots. The conflict has the id that its mark will have, so an acceptance stays valid.
+**The attempt.** A slot's task balance is below 0 exactly if it has more departures than arrivals. Until a repair, the keys above its last arrival are those departures, so the listing read them
+from the due slots, without a new field. The case passed in 20 of 20 runs. It was removed, since it breaks the promise that devices with the same boards and repairs list the same conflicts:
 
-**Left.** By reasoning: a repair by a device without the destination settles the key and has no verdict, so the conflict is unlisted from then until the mark arrives.
+- `devices_show_one_copy_with_every_edit` and two further item models failed. In the first, at least five executions, all with expiry, listed other conflicts than a replay of the same entries.
+  They were not traced. The due flag and the losing keys are known to depend on the order of arrival.
+- By reasoning, a state transfer can replace the first departure's key by that of a later move. That tablet cannot name the lost move, and a mate that took steps can.
 
-**Test.** `answers/source_holder_lists_no_lost_move`.
+| What would be left to try | Why it was not |
+|---|---|
+| The slot keeps each departure that names the last arrival, also in differences and under compression | An estimated 2.5 B on each forwarding record, and changes to the codec's models. It lists a move that an omitted entry has carried on to the winner. |
+| The holder of the source writes the mark, and a holder of the destination retracts it | Every holder of the source would repair at once, and could mark a move that has won. |
 
-**Cost.** A listing reads the header of each due slot. No format changes.
+**Test.** `answers/source_holder_lists_no_lost_move`, an expected failure.

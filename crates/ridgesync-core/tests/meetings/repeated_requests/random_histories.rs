@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{Effect, ItemKey, Operation, SliceOperation, ValueRef, parse_slice};
+use ridgesync_core::items::{
+    Effect, ItemKey, Operation, SliceOperation, ValueRef, is_operation_marker, parse_slice,
+};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
@@ -277,11 +279,13 @@ fn collect_writes(entries: &[Entry]) -> BTreeMap<ItemKey<'_>, ItemWrites<'_>> {
                 let (writes, stamp) =
                     (items.entry(operation.key()).or_default(), operation.get_stamp(entry.stamp));
                 let mut insert_field = |name, value| {
-                    _ = writes
-                        .fields
-                        .entry(name)
-                        .or_default()
-                        .insert((operation.get_field_stamp(name, stamp), value))
+                    if !is_operation_marker(name) {
+                        writes
+                            .fields
+                            .entry(name)
+                            .or_default()
+                            .insert((operation.get_field_stamp(name, stamp), value));
+                    }
                 };
                 match &operation.effect {
                     Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
