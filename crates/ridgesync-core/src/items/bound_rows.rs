@@ -28,7 +28,7 @@ pub(crate) struct TaskHash {
 pub(crate) struct RegisterHash(#[serde(with = "postcard::fixint::le")] u16);
 
 /// The registers of a task that have a bound, grouped by that bound. Both levels ascend.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Row(Vec<(Stamp, SmallVec<[RegisterHash; 8]>)>);
 
 impl TaskHash {
@@ -47,6 +47,13 @@ impl TaskHash {
     /// The hashes of all tasks with the same id.
     pub fn to_namesake_range(self) -> std::ops::RangeInclusive<Self> {
         Self { birth: 0, ..self }..=Self { birth: u32::MAX, ..self }
+    }
+
+    /// The part with `index` of `bucket_count` equal ranges of hashes.
+    pub fn get_bucket_range(index: usize, bucket_count: usize) -> std::ops::RangeInclusive<Self> {
+        let get_start = |index| ((index as u64) << u32::BITS) / bucket_count as u64;
+        let last_id = (get_start(index + 1) - 1) as u32;
+        Self { id: get_start(index) as u32, birth: 0 }..=Self { id: last_id, birth: u32::MAX }
     }
 
     /// Whether this row of a namesake can stand for the task with `birth`, although their hashes differ.
@@ -113,6 +120,11 @@ impl Row {
         }
         let registers = &mut self.0[index].1;
         registers.insert(registers.partition_point(|other| *other < register), register);
+    }
+
+    /// An equal row whose bytes are the same on every device.
+    pub fn remove_dots(&self) -> Self {
+        Self(self.0.iter().map(|(stamp, registers)| (stamp.with_dot(None), registers.clone())).collect())
     }
 
     /// The row without the bounds up to `floor`, if it has any.

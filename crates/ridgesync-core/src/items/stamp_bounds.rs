@@ -3,22 +3,20 @@
 //! A write must exceed each write that it follows, also one that is still on a board which its device does not store.
 
 use std::cmp::Reverse;
+use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::bound_rows::{RegisterHash, Row, TaskHash};
 use super::reserved_names::Target;
-use super::{
-    Birth, BoardMap, Content, Effect, ItemKey, Location, SliceOperation, Slot, TaskRegister, find_wall_s,
-    parse_slice,
-};
+use super::{Birth, BoardMap, Content, Effect, ItemKey, Location, TaskRegister, find_wall_s, parse_slice};
 use crate::store::{StoreError, StoreReader};
 use crate::types::released_format::{read_added_field, read_changed_field};
 use crate::{BoardId, DotRange, DotSet, EntryRef, Stamp};
 
 /// The most rows that a device states. The floor rises in place of lower ones.
-pub(crate) const MAX_ROW_COUNT: usize = 4_096;
+pub(crate) const MAX_ROW_COUNT: usize = 1 << 16;
 
 /// The [size](Row::measure_size) that stated rows may have on average. Beyond it, the largest keep one bound each.
 const MEAN_ROW_SIZE: usize = 16;
@@ -39,9 +37,6 @@ pub struct StampBounds {
     /// Whether an archive has shown exactly the cut of these bounds. Then the board of each task has all its stamps in that cut.
     #[serde(deserialize_with = "read_added_field")]
     is_repaired: bool,
-    /// If it exceeds `floor`, that and `rows` hold only for the tasks that an entry of the cut has moved, and this for the others.
-    #[serde(deserialize_with = "read_added_field")]
-    unmoved_floor: Stamp,
 }
 
 /// The difference between two [`StampBounds`]: the rows that differ, and the other members of the later.
@@ -53,8 +48,6 @@ pub(crate) struct BoundsChange {
     pub released: Stamp,
     #[serde(deserialize_with = "read_added_field")]
     pub is_repaired: bool,
-    #[serde(deserialize_with = "read_added_field")]
-    pub unmoved_floor: Stamp,
 }
 
 /// The bounds on what the entries of a cut have written.
@@ -69,58 +62,18 @@ impl StampBounds {
         Self { floor, ..Self::default() }
     }
 
-    /// The bounds on the slices that `boards` have applied.
-    pub(crate) fn from_boards(boards: &BoardMap) -> Self {
+    /// The bounds on the slices that `boards` have applied, with at least `row_count` rows.
+    pub(crate) fn from_boards(boards: &BoardMap, row_count: usize) -> Self {
         let mut bounds = Self::default();
         for data in boards.values().flat_map(|board| board.slots()).map(|slot| slot.parse()) {
             bounds.add_versions(data.key(), list_versions(&data.content, &data.locations));
-            bounds.limit_rows(MAX_ROW_COUNT);
+            bounds.limit_rows(row_count);
         }
         bounds
-    }
-
-    /// The bounds on the tasks of `boards` that may have moved.
-    pub(crate) fn from_moved_tasks(boards: &BoardMap) -> Self {
-        let mut bounds = Self::default();
-        boards.values().flat_map(|board| board.slots()).for_each(|slot| bounds.add_moved_task(slot));
-        bounds
-    }
-
-    /// Adds the slots of `boards` that `entry` has written, if their tasks may have moved.
-    pub(crate) fn add_moved_tasks(&mut self, entry: EntryRef<'_>, boards: &BoardMap) {
-        for (board, slice) in entry.slices() {
-            let find_slot =
-                |operation: SliceOperation<'_>| boards.get(&board)?.get_slot_by_key(operation.key());
-            parse_slice(slice).filter_map(find_slot).for_each(|slot| self.add_moved_task(slot));
-        }
-    }
-
-    fn add_moved_task(&mut self, slot: &Slot) {
-        let data = slot.parse();
-        let is_create = |key: &Location| key.board == data.birth.board() && key.stamp == data.content.created;
-        if !(matches!(&data.locations[..], [key] if is_create(key)) && data.lost_moves.is_empty()) {
-            self.add_versions(data.key(), list_versions(&data.content, &data.locations));
-            self.limit_rows(MAX_ROW_COUNT);
-        }
-    }
-
-    /// Extends these bounds on the moved tasks of a cut by `all`, which bounds its other tasks too.
-    pub(crate) fn add_unmoved_tasks(&mut self, all: &Self) {
-        self.unmoved_floor = all.rows.values().map(Row::get_greatest_bound).fold(all.floor, Stamp::max);
-        self.is_repaired = all.is_repaired;
     }
 
     /// No write to `register` has a greater stamp. For a task that has not moved, only the bounds that name it count.
-    pub(crate) fn get_bound(&self, register: TaskRegister<'_>) -> Stamp {
-        let unmoved_floor = if register.has_moved { self.unmoved_floor } else { Stamp::ZERO };
-        self.get_moved_bound(register).max(unmoved_floor)
-    }
-
-    /// Like [`StampBounds::get_bound`], for a task that an entry of the cut has moved.
-    pub(crate) fn get_moved_bound(
-        &self,
-        TaskRegister { key, target, has_moved, .. }: TaskRegister<'_>,
-    ) -> Stamp {
+    pub(crate) fn get_bound(&self, TaskRegister { key, target, has_moved }: TaskRegister<'_>) -> Stamp {
         let (task, register) = (TaskHash::new(key), RegisterHash::new(target));
         let namesakes = self.rows.range(task.to_namesake_range());
         let bounds = namesakes.map(|(other, row)| match (has_moved, *other == task) {
@@ -130,6 +83,17 @@ impl StampBounds {
             _ => Stamp::ZERO,
         });
         bounds.fold(if has_moved { self.floor } else { Stamp::ZERO }, Stamp::max)
+    }
+
+    pub(crate) fn count_rows(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub(crate) fn list_rows(
+        &self,
+        tasks: RangeInclusive<TaskHash>,
+    ) -> impl Iterator<Item = (&TaskHash, &Row)> {
+        self.rows.range(tasks)
     }
 
     /// The number of rows with a bound whose first second is after `wall_s`.
@@ -174,7 +138,7 @@ impl StampBounds {
 
     /// The bound on each task without a row.
     pub(crate) fn floor(&self) -> Stamp {
-        self.floor.max(self.unmoved_floor)
+        self.floor
     }
 
     pub(crate) fn released(&self) -> Stamp {
@@ -201,13 +165,12 @@ impl StampBounds {
         let rows = changed
             .map(|(task, row)| (*task, row.clone()))
             .chain(removed.map(|task| (*task, Row::default())));
-        let Self { floor, released, is_repaired, unmoved_floor, .. } = *later;
-        BoundsChange { floor, rows: rows.collect(), released, is_repaired, unmoved_floor }
+        let Self { floor, released, is_repaired, .. } = *later;
+        BoundsChange { floor, rows: rows.collect(), released, is_repaired }
     }
 
     pub(crate) fn apply_change(&mut self, change: BoundsChange) {
-        let BoundsChange { floor, rows, released, is_repaired, unmoved_floor } = change;
-        self.unmoved_floor = unmoved_floor;
+        let BoundsChange { floor, rows, released, is_repaired } = change;
         rows.into_iter().for_each(|(task, row)| self.set_row(task, row));
         (self.floor, self.released, self.is_repaired) = (floor, released, is_repaired);
         self.remove_bounds_below_floor();
@@ -263,8 +226,7 @@ impl StampBounds {
             let own_row = self.rows.entry(*task).or_default();
             row.list_bounds().for_each(|(register, stamp)| own_row.raise_bound(register, stamp));
         }
-        // One cut can have moved a task that the other has written.
-        (self.floor, self.unmoved_floor) = (self.floor().max(other.floor()), Stamp::ZERO);
+        self.floor = self.floor.max(other.floor);
         self.is_repaired = false;
         self.remove_bounds_below_floor();
         self.limit_rows(MAX_ROW_COUNT);
@@ -291,7 +253,7 @@ impl StampBounds {
         Vec::from_iter(changed).into_iter().for_each(|(task, row)| self.set_row(task, row));
     }
 
-    fn set_row(&mut self, task: TaskHash, row: Row) {
+    pub(crate) fn set_row(&mut self, task: TaskHash, row: Row) {
         if row.is_empty() {
             self.rows.remove(&task)
         } else {
@@ -307,7 +269,7 @@ impl BoundedCut {
         let get_rank = |bounds: &StampBounds| {
             let coarse_count =
                 bounds.rows.values().filter(|row| row.get_bound(RegisterHash::EVERY) > Stamp::ZERO).count();
-            (bounds.floor(), bounds.floor, coarse_count, !bounds.is_repaired)
+            (bounds.floor, coarse_count, !bounds.is_repaired)
         };
         !other.cut.is_subset(&self.cut)
             || (other.cut == self.cut && get_rank(&other.bounds) < get_rank(&self.bounds))
@@ -392,10 +354,8 @@ mod tests {
             [0, 1].map(|generation| ItemKey { id, birth: Birth::Task { board: BoardId(1), generation } })
         });
         let targets = [Target::Location].into_iter().chain(IDS.map(Target::Field));
-        keys.flat_map(|key| {
-            targets.clone().map(move |target| TaskRegister { key, target, has_moved: true, arrival: None })
-        })
-        .collect()
+        keys.flat_map(|key| targets.clone().map(move |target| TaskRegister { key, target, has_moved: true }))
+            .collect()
     }
 
     fn generate_bounds() -> impl Strategy<Value = StampBounds> {

@@ -30,8 +30,6 @@ pub(crate) struct TaskRegister<'a> {
     pub target: Target<'a>,
     /// Whether the author's slot shows that the task has a slot on another board.
     pub has_moved: bool,
-    /// The transaction that has moved it to the author's board, unless it was created there or that is unknown.
-    pub arrival: Option<crate::Dot>,
 }
 
 /// The stamps that the operations on one item write.
@@ -107,19 +105,11 @@ impl CommitTime<'_> {
         is_departure: bool,
     ) -> WriteStamps<'a> {
         let (is_task, has_moved) = (draft.kind() == ItemKind::Task, slot.has_moved(board));
-        let is_foreign = slot.birth.board().is_some_and(|created| created != board)
-            && !slot.birth.is_from_earlier_release();
-        let arrival = slot
-            .location()
-            .filter(|key| is_foreign && key.board == Some(board))
-            .and_then(|key| key.stamp.dot());
         let find_overwritten = |target: Target<'_>| {
             let stamp = slot.find_greatest_stamp(board, target);
             // The transaction may follow an edit or a move that is still on one of the task's other boards.
             match is_task {
-                true => {
-                    stamp.max((self.get_bound)(TaskRegister { key: slot.key(), target, has_moved, arrival }))
-                }
+                true => stamp.max((self.get_bound)(TaskRegister { key: slot.key(), target, has_moved })),
                 false => stamp,
             }
         };

@@ -282,6 +282,7 @@ impl Components {
                 record_copies(&inputs.state.select_own_dots(&decode_plain_dots(&bytes)?), inputs, channel)
             }
             Message::StampFloor { .. } | Message::StampBounds { .. } => {}
+            Message::BoundRows(message) => channel.receive_rows_message(message, inputs)?,
             Message::ForeignWrites { cut, added_boards } => {
                 self.foreign_writes.receive_writes(cut.set, &added_boards, channel)
             }
@@ -692,7 +693,7 @@ impl Components {
 }
 
 /// Sends what the peer needs before it plans a response on the active boards from the cut `from`. Returns false if it has
-/// sent only a part of that, and must be called again.
+/// sent only a part of that, or waits for the peer to download rows, and must be called again.
 fn prepare_request(
     (serve, announce): (&mut Serve, &mut Announce),
     from: &DotSet,
@@ -704,7 +705,7 @@ fn prepare_request(
     if has_upload && !serve.write_leading_upload(from, inputs, peer, channel)? {
         return Ok(false);
     }
-    announce.send_inventory(false, inputs, channel).map(|()| true)
+    announce.send_inventory(false, inputs, channel).map(|()| announce.has_sent_inventory())
 }
 
 fn decode_plain_dots(bytes: &[u8]) -> Result<DotSet, DecodeError> {

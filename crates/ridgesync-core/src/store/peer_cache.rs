@@ -51,6 +51,10 @@ pub(crate) enum CacheKey {
     LexiconPart(u64, u8),
     /// The boards that other tablets have left, and whose alerts they still list.
     LeftAlertBoards,
+    /// By its index, a bucket of the stamp bounds that are being downloaded.
+    BoundsBucket(u8),
+    /// The progress of that download.
+    BoundsDownload,
 }
 
 impl CacheKey {

@@ -6,6 +6,7 @@ use ridgesync_core::store::StoreReader;
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const DAY_S: i64 = 86_400;
 
@@ -262,7 +263,11 @@ fn edit_concurrently(fleet: &mut Fleet, (earlier, later): (usize, usize), error_
 }
 
 fn create_future_tasks(fleet: &mut Fleet, device: usize, ids: std::ops::Range<usize>) {
-    let board = fleet.boards[&'Y'];
+    create_future_tasks_on(fleet, (device, 'Y'), ids);
+}
+
+fn create_future_tasks_on(fleet: &mut Fleet, (device, board): (usize, char), ids: std::ops::Range<usize>) {
+    let board = fleet.boards[&board];
     let creates = ids.map(|index| json!({"op": "create", "board": board, "item": index.to_string()}));
     run_with_clock_error(fleet, DAY_S, |fleet| fleet.commit(device, creates.collect()));
 }
@@ -349,4 +354,46 @@ fn the_later_edit_of_a_moved_task_wins_after_a_meeting_in_which_both_clocks_were
         [fast, informed].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
     });
     assert_eq!(edit_concurrently(&mut fleet, (informed, offline), 0), "later");
+}
+
+const ARCHIVE: usize = 1;
+
+/// Tablets 2 and 3 store Y with the moved task `first`, and lack an addition there that follows 3,000 future creates on Z.
+fn create_network_with_future_tasks() -> Network {
+    let mut fleet = create_fleet(&["XYZ", "*", "Y", "Y"]);
+    move_task(&mut fleet, 0, ('X', "first"), 'Y');
+    fleet.meet_all();
+    create_future_tasks_on(&mut fleet, (0, 'Z'), 0..3_000);
+    fleet.add(0, "Y");
+    fleet.run_meeting(0, ARCHIVE, false);
+    Network::new(fleet, ARCHIVE)
+}
+
+/// Runs meetings of 8,000 bytes, each after `prepare` and a restart, until `tablet` shows the addition.
+fn meet_in_short_windows(network: &mut Network, tablet: usize, mut prepare: impl FnMut(&mut Fleet, usize)) {
+    for index in 0..12 {
+        prepare(&mut network.fleet, index);
+        network.fleet.restart(tablet);
+        network.hubs[tablet] = Default::default();
+        network.interrupt_meeting([tablet, ARCHIVE], 8_000);
+        if network.fleet.get_count(tablet, 'Y') == Some(1) {
+            return;
+        }
+    }
+    panic!("the addition has not arrived");
+}
+
+#[test]
+fn the_rows_of_thousands_of_tasks_resume_in_short_windows_and_precede_their_entries() {
+    let (mut network, informed, offline) = (create_network_with_future_tasks(), 2, 3);
+    meet_in_short_windows(&mut network, informed, |_, _| {});
+    assert_eq!(edit_concurrently(&mut network.fleet, (informed, offline), 0), "later");
+}
+
+#[test]
+fn rows_that_change_faster_than_short_windows_carry_them_do_not_stall_a_catch_up() {
+    meet_in_short_windows(&mut create_network_with_future_tasks(), 2, |fleet, index| {
+        create_future_tasks_on(fleet, (0, 'Z'), (index + 3) * 1_000..(index + 4) * 1_000);
+        fleet.run_meeting(0, ARCHIVE, false);
+    });
 }

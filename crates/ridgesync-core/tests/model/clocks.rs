@@ -37,6 +37,15 @@ struct ClockExecution {
 }
 
 pub fn run_execution(seed: u64) {
+    run_actions(seed, false);
+}
+
+/// Devices also write more tasks than one statement of bounds has, and meetings end after a random number of bytes.
+pub fn run_execution_with_bulk_writes(seed: u64) {
+    run_actions(seed, true);
+}
+
+fn run_actions(seed: u64, has_bulk_writes: bool) {
     let execution = Execution::new(seed);
     let device_count = execution.network.devices.len();
     let mut run = ClockExecution {
@@ -48,6 +57,9 @@ pub fn run_execution(seed: u64) {
     let mut mirrors = vec![(None, Vec::new()); device_count];
     for _ in 0..run.execution.random.random_range(200..500) {
         run.run_action();
+        if has_bulk_writes {
+            run.run_bulk_action();
+        }
         run.execution.update_mirrors(&mut mirrors);
     }
     run.execution.check_delivery();
@@ -85,6 +97,66 @@ impl ClockExecution {
         self.execution.network.ingest_and_advance(device, Vec::new());
     }
 
+    fn run_bulk_action(&mut self) {
+        let (device, peer) = (self.execution.choose_device(), self.execution.choose_device());
+        let Execution { random, network, .. } = &mut self.execution;
+        if network.devices[device].clock_offset_s > 0 && random.random_bool(0.03) {
+            self.commit_many_tasks(device);
+        } else if device != peer && random.random_bool(0.15) {
+            network.connect([device, peer], [random.random_bool(0.3), random.random_bool(0.3)], 700);
+            let connection_count = network.connections.len();
+            for side in (0..2).cycle().take(random.random_range(2..16)) {
+                if network.connections.len() == connection_count {
+                    network.step_or_time_out(connection_count - 1, side, random.random_range(500..8_000));
+                }
+            }
+            network.connections.truncate(connection_count - 1);
+        }
+    }
+
+    /// Creates tasks that no other transaction writes, and moves them unless both boards are the same.
+    fn commit_many_tasks(&mut self, device: usize) {
+        let Execution { random, network, boards, .. } = &mut self.execution;
+        let view = network.devices[device].replica.view();
+        let active = boards.iter().copied().filter(|board| view.get_board(*board).is_ok());
+        let (Some(board), Some(to)) = (active.clone().choose(random), active.choose(random)) else { return };
+        let ids =
+            (0..random.random_range(130..200)).map(|index| format!("{}-{index}", self.transactions.len()));
+        let operations = ids.flat_map(|id| {
+            let create = json!({"op": "create", "board": board, "item": id});
+            [create]
+                .into_iter()
+                .chain((to != board).then(|| json!({"op": "move", "board": board, "item": id, "to": to})))
+        });
+        let operations: Vec<Operation> = serde_json::from_value(operations.collect()).unwrap();
+        if let Some(dot) = self.commit_operations(device, &operations) {
+            self.record_transaction(device, dot, vec![board, to]);
+        }
+    }
+
+    /// Commits `operations`, and records what `device` has shown until then.
+    fn commit_operations(&mut self, device: usize, operations: &[Operation]) -> Option<Dot> {
+        let now = self.execution.network.get_time(device);
+        let replica = &mut self.execution.network.devices[device].replica;
+        let view = replica.view();
+        let dot = replica.commit(operations, None, now).ok()?;
+        replica.flush().unwrap();
+        for (index, earlier) in self.transactions.iter().enumerate() {
+            if view.visible_cut().contains(earlier.dot)
+                && earlier.boards.iter().any(|board| view.get_board(*board).is_ok())
+            {
+                self.observed[device].extend(earlier.past.iter().chain([&index]));
+            }
+        }
+        Some(dot)
+    }
+
+    fn record_transaction(&mut self, device: usize, dot: Dot, boards: Vec<BoardId>) {
+        let past = self.observed[device].clone();
+        self.observed[device].insert(self.transactions.len());
+        self.transactions.push(Transaction { dot, boards, past });
+    }
+
     /// Creates, edits, moves or deletes one task. Each value is the index of its transaction.
     fn commit(&mut self, device: usize) {
         let Execution { random, network, boards, .. } = &mut self.execution;
@@ -105,18 +177,9 @@ impl ClockExecution {
         operations.extend(is_move.then(|| json!({"op": "move", "board": board, "item": id, "to": to})));
         operations.extend(is_delete.then(|| json!({"op": "delete", "board": board, "item": id})));
         let operations: Vec<Operation> = serde_json::from_value(operations.into()).unwrap();
+        let Some(dot) = self.commit_operations(device, &operations) else { return };
+        let (network, observed) = (&self.execution.network, &self.observed[device]);
         let now = network.get_time(device);
-        let Ok(dot) = network.devices[device].replica.commit(&operations, None, now) else { return };
-        network.devices[device].replica.flush().unwrap();
-
-        let observed = &mut self.observed[device];
-        for (index, earlier) in self.transactions.iter().enumerate() {
-            if view.visible_cut().contains(earlier.dot)
-                && earlier.boards.iter().any(|board| view.get_board(*board).is_ok())
-            {
-                observed.extend(earlier.past.iter().chain([&index]));
-            }
-        }
         let to = if is_move { to } else { board };
         let later_view = network.devices[device].replica.view();
         let slots = &later_view.boards()[&to];
@@ -153,8 +216,7 @@ impl ClockExecution {
             );
             writes.push((stamp, index));
         }
-        self.transactions.push(Transaction { dot, boards: vec![board, to], past: observed.clone() });
-        observed.insert(index);
+        self.record_transaction(device, dot, vec![board, to]);
     }
 
     /// Each field shows a write with the greatest stamp.

@@ -41,6 +41,11 @@ fn a_false_date_passes_only_to_the_register_that_has_it() {
 }
 
 #[test]
+fn false_dates_of_many_tasks_do_not_pass_to_others_in_interrupted_meetings() {
+    run_seeds(clocks::run_execution_with_bulk_writes);
+}
+
+#[test]
 fn random_executions_with_combined_triggers_keep_every_promise() {
     run_seeds(combined::run_execution);
 }

@@ -80,11 +80,8 @@ impl FutureStamps {
     /// The next commit follows no write to `register` that has a greater stamp, and that the task's slot lacks.
     pub fn get_bound(&self, state: &State, register: TaskRegister<'_>) -> Stamp {
         let redirected = state.get_copy_index().list_redirected_births(register.key);
-        let registers = redirected.map(|birth| TaskRegister {
-            key: ItemKey { birth, ..register.key },
-            arrival: None,
-            ..register
-        });
+        let registers =
+            redirected.map(|birth| TaskRegister { key: ItemKey { birth, ..register.key }, ..register });
         registers
             .map(|register| self.find_bound(state, register))
             .fold(self.find_bound(state, register), Stamp::max)
@@ -96,16 +93,8 @@ impl FutureStamps {
         let birth = register.key.birth;
         let is_covered = !birth.is_untranslated() && (is_current || !birth.is_from_earlier_release());
         let unrepaired = self.unrepaired.as_ref().filter(|_| is_covered);
-        let source = match (&self.source, register.arrival) {
-            // A board that is not exact can show a move that the archive has discarded.
-            (BoundsSource::VisibleCut(past), Some(arrival))
-                if past.base.cut.contains(arrival) && state.has_exact_boards(state.active()) =>
-            {
-                Some(past.visible.bounds.get_moved_bound(register))
-            }
-            (source, _) => source.get_bounds().map(|bounds| bounds.get_bound(register)),
-        };
-        let bounds = source.into_iter().chain(unrepaired.map(|bounds| bounds.get_bound(register)));
+        let bounds =
+            self.source.get_bounds().into_iter().chain(unrepaired).map(|bounds| bounds.get_bound(register));
         let unknown = if register.has_moved { self.limit } else { Stamp::ZERO };
         bounds.min().unwrap_or(unknown).min(self.limit)
     }

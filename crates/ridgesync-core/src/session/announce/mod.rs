@@ -165,14 +165,17 @@ impl Announce {
         Ok(())
     }
 
-    /// Sends the inventory if it has changed or there is news.
+    /// Sends the inventory if it has changed or there is news. The first waits until the peer has the rows of the bounds.
     pub fn send_inventory(
         &mut self,
         has_news: bool,
         inputs: &Inputs<'_>,
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
-        let state = inputs.state;
+        let (state, is_first) = (inputs.state, self.sent_inventory.is_none());
+        if is_first && !channel.send_time_context(inputs, None) {
+            return Ok(());
+        }
         if self.checked_state.is_none() {
             (self.checked_state, self.last_inventory_ms) =
                 (Some(CheckedState::new(inputs)), inputs.now.monotonic_ms);
@@ -199,7 +202,9 @@ impl Announce {
                 archive_time.omit_repeated_run(previous.and_then(|sent| sent.archive_time))
             });
             (inventory.has_news, inventory.has_steps) = (has_news, has_steps);
-            channel.send_time_context(inputs, None);
+            if !is_first {
+                channel.send_time_context(inputs, None);
+            }
             channel.send(Message::Inventory(inventory));
         }
         Ok(())

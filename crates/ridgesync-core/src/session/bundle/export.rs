@@ -259,7 +259,7 @@ fn create_header(
 ) -> Result<Header, StoreError> {
     let (archived, empty) = (state.archived().to_dots(), DotSet::new());
     let BoundedCut { cut: bounded, mut bounds } =
-        collect_bounds(state, store, &Hub::default().register(), now.wall_s);
+        collect_bounds(state, store, &Hub::default().register(), (now.wall_s, now.wall_s));
     bounds.set_released(state.remote().archived_bounds().bounds.released());
     let describe_snapshots = || {
         let snapshot_cut = state.create_snapshot_cut();

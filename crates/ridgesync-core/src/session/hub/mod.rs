@@ -53,6 +53,8 @@ struct Shared {
     history: SharedHistory,
     unarchived_index: Mutex<UnarchivedIndex>,
     visible_bounds: Mutex<VisibleBounds>,
+    /// Each open download of the rows of bounds holds a reference.
+    rows_download_token: Arc<()>,
     repair_claims: Mutex<RepairClaims>,
     copy_offers: Mutex<CopyOffers>,
     recent_views: Mutex<RecentViews>,
@@ -130,6 +132,11 @@ impl Registration {
 
     pub fn lock_visible_bounds(&self) -> MutexGuard<'_, VisibleBounds> {
         lock(&self.hub.0.visible_bounds)
+    }
+
+    /// A reference that a download of the rows of bounds holds while it is open.
+    pub fn clone_rows_download_token(&self) -> Arc<()> {
+        self.hub.0.rows_download_token.clone()
     }
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {

@@ -285,6 +285,7 @@ impl Serve {
         if reply.is_planned() || reply.peek_response().is_some() {
             return Ok(true);
         } else if follows_unplanned
+            || (reply.needs_bounds() && channel.bounds.has_open_offer())
             || (downloads.has_urgent && reply.replaces_needed_snapshots(stream, inputs))
             || downloads.upload_entry_count.is_some_and(|count| {
                 reply.lacks_upload(inputs)

@@ -101,6 +101,11 @@ impl Reply {
         self.request.is_none()
     }
 
+    /// Whether the request is unplanned, and its response can name archived entries.
+    pub fn needs_bounds(&self) -> bool {
+        matches!(self.request, Some(Request::CatchUp(_) | Request::Snapshots(_)))
+    }
+
     /// Whether `End` has been written.
     pub fn has_ended(&self) -> bool {
         self.is_planned() && self.source.is_none() && self.queue.is_empty()
@@ -286,8 +291,8 @@ impl Reply {
             return Ok(false);
         }
         send_required_notices(Some(request), inputs, peer, channel)?;
-        if matches!(request, Request::CatchUp(_) | Request::Snapshots(_)) {
-            channel.send_time_context(inputs, Some(peer));
+        if self.needs_bounds() && !channel.send_time_context(inputs, Some(peer)) {
+            return Ok(false);
         }
         match request {
             Request::CatchUp(request) => {

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use super::attachments::AttachmentMessage;
+use super::bounds::RowsMessage;
 use super::fallback::FallbackMessage;
 use super::lexicons::LexiconMessage;
 use super::link::DeclaredClass;
@@ -32,7 +33,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 46;
+const MESSAGE_KIND_COUNT: u64 = 47;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -143,6 +144,8 @@ pub(super) enum Message {
     NoticeChunk(Chunk),
     /// Needs no base.
     Fallback(FallbackMessage),
+    /// Precedes the first `StampBounds` of a session, if that has many rows.
+    BoundRows(RowsMessage),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -575,6 +578,7 @@ impl Message {
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
             Self::StampBounds { cut: Some(cut), .. } => visitor.visit_cut(cut),
+            Self::BoundRows(RowsMessage::Offer(offer)) => visitor.visit_cut(&mut offer.cut),
             Self::ForeignWrites { cut, added_boards } => {
                 visitor.visit_cut(cut);
                 visitor.visit_boards(added_boards)

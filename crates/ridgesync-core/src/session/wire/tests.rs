@@ -4,6 +4,7 @@ use super::*;
 use crate::items::BoardUpdate;
 use crate::items::bound_rows::{Row, TaskHash};
 use crate::session::alerts::{Checkpoint, Tier};
+use crate::session::bounds::buckets::{Bucket, RowsOffer};
 use crate::session::fallback::{FlowStatus, Statement};
 use crate::session::lexicons::Offer;
 use crate::session::notices::{KeyRange, RangeStatement};
@@ -214,7 +215,6 @@ fn list_messages() -> Vec<Message> {
                 released: stamp,
                 rows: vec![(TaskHash::from_id_hash(3), Row::from_stamp(Stamp::from_seconds(9).follow_at(7)))],
                 is_repaired: true,
-                unmoved_floor: Stamp::ZERO,
             },
             cut: Some(refer(1)),
         },
@@ -293,6 +293,19 @@ fn list_messages() -> Vec<Message> {
             bytes: bytes(),
         })),
         Message::Fallback(FallbackMessage::Settled(1)),
+        Message::BoundRows(RowsMessage::Offer(RowsOffer {
+            cut: refer(1),
+            floor: stamp,
+            row_count: 3,
+            digests: vec![[4; 8]],
+        })),
+        Message::BoundRows(RowsMessage::Request(vec![0, 2])),
+        Message::BoundRows(RowsMessage::Bucket(Bucket(vec![(
+            Row::from_stamp(stamp),
+            vec![TaskHash::from_id_hash(3)],
+        )]))),
+        Message::BoundRows(RowsMessage::Accepted),
+        Message::BoundRows(RowsMessage::Declined),
     ]
 }
 

@@ -2,7 +2,12 @@
 //!
 //! They precede each message that names archived entries, so they also hold after an interrupted response.
 
+pub(super) mod buckets;
+
+pub(super) use self::buckets::RowsMessage;
+use self::buckets::{Bucket, RowsDownload, RowsOffer, has_cached_download, list_cache_removals};
 use super::channel::{Channel, Inputs, Peer};
+use super::config::SessionError;
 use super::hub::Registration;
 use super::wire::Message;
 use crate::items::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
@@ -10,9 +15,8 @@ use crate::state::{ArchiveTime, State};
 use crate::store::StoreReader;
 use crate::{Delivery, DotSet, Stamp};
 
-/// Rows cannot resume. Until a side is synced it sends this many, and one more for each `BYTES_PER_ROW` of the session.
-const MIN_ROW_LIMIT: usize = 128;
-const BYTES_PER_ROW: u64 = 128;
+/// A statement cannot resume, so the first has at most this many rows. More are offered in [`buckets`].
+const MAX_UNOFFERED_ROW_COUNT: usize = 128;
 
 /// The most rows that an archive adds because they are ahead of its peer's clock only. Either clock may be the wrong one.
 const MAX_DISPUTED_ROW_COUNT: usize = 128;
@@ -26,9 +30,25 @@ pub(super) struct BoundsExchange {
     named_cut: DotSet,
     /// The visible cut in the last inventory of a peer that is an archive.
     repaired_cut: Option<DotSet>,
-    /// The row limit under which `sent` has left rows out.
-    exceeded_row_limit: Option<usize>,
-    is_unlimited: bool,
+    offer: OfferState,
+    download: Option<RowsDownload>,
+    /// The rows of the peer's offer, from their acceptance until the statement that changes them.
+    accepted: Option<StampBounds>,
+    /// Whether the cache can have buckets, which are obsolete once the peer has stated their cut.
+    has_cached_rows: bool,
+    /// The floor of this device's own bounds, if those have stood in for the peer's offer.
+    min_floor: Stamp,
+}
+
+/// What has become of this side's offer of rows.
+#[derive(Default)]
+enum OfferState {
+    /// There is none, or it has ended and statements have all rows.
+    #[default]
+    Closed,
+    Open(StampBounds),
+    /// Statements have at most [`MAX_UNOFFERED_ROW_COUNT`] rows until this side has finished.
+    Declined,
 }
 
 #[derive(Clone, PartialEq)]
@@ -41,14 +61,19 @@ struct StatedBounds {
 impl BoundsExchange {
     /// Whether the peer lacks rows.
     pub fn has_unsent_rows(&self) -> bool {
-        self.exceeded_row_limit.is_some()
+        !matches!(self.offer, OfferState::Closed)
+    }
+
+    /// Whether the first statement waits until the peer has downloaded its rows.
+    pub fn has_open_offer(&self) -> bool {
+        matches!(self.offer, OfferState::Open(_))
     }
 }
 
 impl Channel {
     /// Sends what must precede archived cuts and their ages: this side's clock if it was set, and its bounds if they have
-    /// changed. An archive gets bounds only if `peer` shows that it lacks their entries.
-    pub fn send_time_context(&mut self, inputs: &Inputs<'_>, peer: Option<&Peer>) {
+    /// changed. An archive gets bounds only if `peer` shows that it lacks their entries. Returns false while an offer is open.
+    pub fn send_time_context(&mut self, inputs: &Inputs<'_>, peer: Option<&Peer>) -> bool {
         if self.clocks.has_jumped(inputs.now) {
             self.clocks.record_sent(inputs.now);
             self.send(Message::ClockSet { time_s: inputs.now.wall_s });
@@ -62,14 +87,83 @@ impl Channel {
         if !inputs.config.is_peer_archive || self.bounds.sent.is_some() || lacks_entries() {
             self.send_bounds(inputs);
         }
+        !self.bounds.has_open_offer()
     }
 
-    /// Sends further rows as the session's other bytes allow, or all from now on if `is_finished`.
+    /// Sends the rows that the peer has declined, if `is_finished`.
     pub fn send_remaining_rows(&mut self, is_finished: bool, inputs: &Inputs<'_>) {
-        self.bounds.is_unlimited |= is_finished;
-        if self.bounds.exceeded_row_limit.is_some_and(|limit| limit < self.compute_row_limit()) {
+        if is_finished && matches!(self.bounds.offer, OfferState::Declined) {
+            self.bounds.offer = OfferState::Closed;
             self.send_bounds(inputs);
         }
+    }
+
+    pub fn receive_rows_message(
+        &mut self,
+        message: RowsMessage,
+        inputs: &Inputs<'_>,
+    ) -> Result<(), SessionError> {
+        let exchange = &mut self.bounds;
+        match (message, &exchange.offer, &mut exchange.download) {
+            (RowsMessage::Offer(offer), _, None) if exchange.received.is_none() => {
+                self.receive_offer(offer, inputs)?
+            }
+            (RowsMessage::Bucket(bucket), _, Some(download)) => {
+                self.deliveries.push(download.receive_bucket(bucket)?)
+            }
+            (RowsMessage::Request(indexes), OfferState::Open(bounds), _) => {
+                let bounds = bounds.clone();
+                for index in indexes {
+                    self.send(Message::BoundRows(RowsMessage::Bucket(Bucket::from_offered(&bounds, index)?)));
+                }
+            }
+            (RowsMessage::Accepted, OfferState::Open(bounds), _) => {
+                // No statement has an empty cut, so the next one differs from this.
+                exchange.sent = Some(StatedBounds { bounds: bounds.clone(), cut: Some(DotSet::new()) });
+                exchange.offer = OfferState::Closed;
+                self.send_bounds(inputs);
+            }
+            (RowsMessage::Declined, OfferState::Open(_), _) => {
+                exchange.offer = OfferState::Declined;
+                self.send_bounds(inputs);
+            }
+            _ => {
+                return Err(SessionError::Unexpected {
+                    message: "BoundRows",
+                    circumstance: "outside its transfer",
+                });
+            }
+        }
+        if let Some(download) = self.bounds.download.take_if(|download| download.is_complete()) {
+            self.accept_rows(download.bounds);
+        } else if let Some(request) = self.bounds.download.as_mut().and_then(RowsDownload::poll_request) {
+            self.send(Message::BoundRows(request));
+        }
+        Ok(())
+    }
+
+    fn receive_offer(&mut self, offer: RowsOffer, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let own = inputs.state.remote().archived_bounds();
+        // Bounds on a greater cut hold for the offered one too, but only with their own floor.
+        if offer.cut.is_subset(&own.cut) && own.bounds.floor().seconds() <= inputs.now.wall_s {
+            self.bounds.min_floor = own.bounds.floor();
+            self.accept_rows(own.bounds.clone());
+            return Ok(());
+        }
+        let download = RowsDownload::new(offer, inputs)?;
+        self.bounds.has_cached_rows = !download.is_complete() || has_cached_download(inputs);
+        if download.is_complete() || download.record_attempt(inputs, &mut self.deliveries) {
+            self.bounds.download = Some(download);
+        } else {
+            self.bounds.has_cached_rows = false;
+            self.send(Message::BoundRows(RowsMessage::Declined));
+        }
+        Ok(())
+    }
+
+    fn accept_rows(&mut self, bounds: StampBounds) {
+        self.bounds.accepted = Some(bounds);
+        self.send(Message::BoundRows(RowsMessage::Accepted));
     }
 
     /// Reads the bounds or the archived cut in `message`. Returns what the replica gains from that.
@@ -81,9 +175,11 @@ impl Channel {
         {
             self.send_bounds(inputs);
         }
-        let BoundsExchange { received, named_cut, repaired_cut, .. } = &mut self.bounds;
-        let mut apply_change = |change, cut| {
-            let mut bounds = received.take().map(|stated| stated.bounds).unwrap_or_default();
+        let BoundsExchange { received, named_cut, repaired_cut, accepted, min_floor, .. } = &mut self.bounds;
+        let mut apply_change = |mut change: BoundsChange, cut| {
+            let earlier = received.take().map(|stated| stated.bounds).or_else(|| accepted.take());
+            let mut bounds = earlier.unwrap_or_default();
+            change.floor = change.floor.max(*min_floor);
             bounds.apply_change(change);
             *received = Some(StatedBounds { bounds, cut });
         };
@@ -99,6 +195,9 @@ impl Channel {
             Message::Inventory(inventory) => {
                 *named_cut = named_cut.union(&inventory.archived);
                 *repaired_cut = inputs.config.is_peer_archive.then(|| DotSet::clone(&inventory.visible));
+                if received.is_some() && std::mem::take(&mut self.bounds.has_cached_rows) {
+                    self.deliveries.extend(list_cache_removals());
+                }
             }
             _ => return None,
         }
@@ -129,40 +228,29 @@ impl Channel {
             .then_some(Delivery::StampBounds(stated))
     }
 
-    fn compute_row_limit(&self) -> usize {
-        let earned_count = ((self.link.sent_bytes / BYTES_PER_ROW) as usize).next_power_of_two();
-        if self.bounds.is_unlimited {
-            MAX_ROW_COUNT
-        } else {
-            earned_count.clamp(MIN_ROW_LIMIT, MAX_ROW_COUNT)
-        }
-    }
-
     fn send_bounds(&mut self, inputs: &Inputs<'_>) {
-        let Inputs { state, now, .. } = *inputs;
-        let earlier_s = self.clocks.estimate_peer_s(now).min(now.wall_s);
-        let BoundedCut { cut, mut bounds } = collect_bounds(state, inputs.store, inputs.hub, earlier_s);
-        if cut.is_empty() {
+        if self.bounds.has_open_offer() {
             return;
         }
-        let limit = self.compute_row_limit();
-        // Without room for each future date, the tasks that have not moved give way. Only a later move needs their bounds.
-        let omits_unmoved = state.role().is_archive()
-            && (bounds.count_rows_after(now.wall_s) > limit || bounds.floor().seconds() > now.wall_s)
-            && cut.is_subset(state.visible());
-        if omits_unmoved {
-            let mut moved = inputs.hub.lock_visible_bounds().compute_moved_bounds(state, inputs.store);
-            moved.fold_bounds_up_to(earlier_s);
-            moved.add_unmoved_tasks(&bounds);
-            bounds = moved;
+        let Inputs { state, now, .. } = *inputs;
+        let earlier_s = self.clocks.estimate_peer_s(now).min(now.wall_s);
+        let BoundedCut { cut, mut bounds } =
+            collect_bounds(state, inputs.store, inputs.hub, (earlier_s, now.wall_s));
+        if cut.is_empty() {
+            return;
         }
         // A tablet keeps each row, since only an archive's clock has shown that the floor is in the past.
         let disputed_count = bounds.count_rows_after(earlier_s) - bounds.count_rows_after(now.wall_s);
         if state.role().is_archive() && disputed_count > MAX_DISPUTED_ROW_COUNT {
             bounds.fold_bounds_up_to(now.wall_s);
         }
-        self.bounds.exceeded_row_limit =
-            ((bounds.shrink_rows(limit) || omits_unmoved) && limit < MAX_ROW_COUNT).then_some(limit);
+        let is_declined = matches!(self.bounds.offer, OfferState::Declined);
+        bounds.shrink_rows(if is_declined { MAX_UNOFFERED_ROW_COUNT } else { MAX_ROW_COUNT });
+        if self.bounds.sent.is_none() && !is_declined && bounds.clone().shrink_rows(MAX_UNOFFERED_ROW_COUNT) {
+            self.send(Message::BoundRows(RowsMessage::Offer(RowsOffer::new(cut, &bounds))));
+            self.bounds.offer = OfferState::Open(bounds);
+            return;
+        }
         // A repaired cut costs bytes, and matters only if the floor would date every moved task.
         bounds.set_repaired(
             bounds.is_repaired() && ArchiveTime::is_future_time(bounds.floor().seconds(), earlier_s),
@@ -177,8 +265,7 @@ impl Channel {
         }
         let change = previous.map(|sent| sent.bounds).unwrap_or_default().compute_change(&stated.bounds);
         let (floor, sent_s) = (change.floor, self.clocks.get_sent_s());
-        let has_only_floor =
-            change.rows.is_empty() && [change.released, change.unmoved_floor] == [Stamp::ZERO; 2];
+        let has_only_floor = change.rows.is_empty() && change.released == Stamp::ZERO;
         self.send(match has_only_floor && !floor.has_tail() && stated.cut.is_none() {
             true => Message::StampFloor {
                 offset_s: floor.seconds().wrapping_sub(sent_s) as i64,
@@ -189,19 +276,20 @@ impl Channel {
     }
 }
 
-/// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks.
+/// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks. It has rows
+/// for those that are ahead of `earlier_s`, which is at most its own `wall_s`.
 pub(super) fn collect_bounds(
     state: &State,
     store: &dyn StoreReader,
     hub: &Registration,
-    wall_s: u64,
+    (earlier_s, wall_s): (u64, u64),
 ) -> BoundedCut {
     let learned = state.remote().archived_bounds();
     if !state.role().is_archive() {
         return learned.clone();
     }
-    let mut bounds = hub.lock_visible_bounds().compute_bounds(state, store, wall_s);
-    bounds.fold_bounds_up_to(wall_s);
+    let mut bounds = hub.lock_visible_bounds().compute_bounds(state, store, (earlier_s, wall_s));
+    bounds.fold_bounds_up_to(earlier_s);
     bounds.set_repaired(true);
     let own = BoundedCut { cut: state.visible().to_dots(), bounds };
     if learned.cut.is_subset(&own.cut) { own } else { learned.union(&own) }
