@@ -34,9 +34,10 @@ A scan of the log counts only the entries of clocks that are ahead towards its l
 
 ## Left
 
+[All rows now precede the entries](resumable-bounds.md), so a floor is ahead only in the cases that are listed there.
+
 | Limit | Why |
 |---|---|
-| An interrupted meeting after a fast clock wrote more [moved tasks](../bugs/0.7/unmoved-tasks-fill-bounds.md) than the meeting had rows (`many_fast_moves_in_interrupted_catch_up`) | The tablet shows a part of the archive's cut, whose repairs it may lack. Holding back entries until all rows have arrived would stall short windows. |
 | A floor that is ahead still dates the tasks that have moved since the repaired cut | Their moves may be concurrent with an archived edit. |
 | A full stamp | It now has [33 elements](long-stamps.md). Reserving room only moves the merge to an earlier element. |
 | A board's name and closing in one request, and a task of 0.3.0 before its translation | They keep one stamp. |

@@ -1,6 +1,6 @@
 """Expected: of two concurrent edits from right clocks the later wins, when no wrong clock has written that task (G8).
-Open: a fast clock has written more moved tasks than the bounds of a short meeting list, and it is interrupted.
-Until the next complete one, the tablet dates its edits of all moved tasks ahead.
+Once: a fast clock had written more moved tasks than the bounds of a short meeting listed, and it was interrupted.
+Until the next complete one, the tablet dated its edits of all moved tasks ahead.
 """
 
 from support.case import IS_CONTROL, check_condition

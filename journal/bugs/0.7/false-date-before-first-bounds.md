@@ -8,4 +8,6 @@
 
 **The attempt** [lost an edit](../../decisions/clocks.md#between-an-upgrade-and-the-first-bounds), and gave two histories with equal stores that need different stamps. The dots of versions do not tell them apart, since the entries of 0.4.0 have none. No further code was tried.
 
+[Rows that resume](../../decisions/resumable-bounds.md) do not reach it either: the tablet commits before any peer can send it a row.
+
 **Test.** `safety/fast_clock_before_first_upgraded_meeting`, an expected failure.

@@ -12,7 +12,7 @@ arrival, by the dot of its version, is in the stated cut. A union of two cuts fo
 **Test.** `safety/many_fast_tasks_in_interrupted_catch_up`. `safety/edit_follows_fast_edit_in_interrupted_catch_up` checks that an edit still beats its causal past, with the move inside and outside the cut.
 The rule has had no model test and no independent test.
 
-**Still open.** A fast clock that writes more moved tasks than there are rows has the old effect (`safety/many_fast_moves_in_interrupted_catch_up`). Rows for only the tasks with a repair were considered.
-They are not enough: a later write can make the repair unnecessary, and be outside the tablet's cut.
+**Replaced.** A fast clock that wrote more moved tasks than there were rows had the old effect (`safety/many_fast_moves_in_interrupted_catch_up`). [Rows that resume](../../decisions/resumable-bounds.md)
+fix that, and `unmoved_floor` is gone.
 
 **Cost.** In that situation an archive reads all slots once more, and then the slots of each new entry. Not measured. Any statement with rows grows by 1 byte.
