@@ -102,6 +102,7 @@ impl ClockExecution {
         let Execution { random, network, .. } = &mut self.execution;
         if network.devices[device].clock_offset_s > 0 && random.random_bool(0.03) {
             self.commit_many_tasks(device);
+            self.execution.network.ingest_and_advance(device, Vec::new());
         } else if device != peer && random.random_bool(0.15) {
             network.connect([device, peer], [random.random_bool(0.3), random.random_bool(0.3)], 700);
             let connection_count = network.connections.len();
