@@ -159,10 +159,11 @@ A late edit of 0.3.0 in that order showed on the namesake (`late_edit_shows_on_p
 
 Each change of such a slot costs one pass over the log, which was not measured. The exception for the device's own edits has no test. A task that was created once never meets the condition, and `audit/tasks.py` checks only such tasks.
 
-If the provisional task has the later create, it still takes the edit (`late_edit_shows_on_later_create`, an expected failure). That is right if the author saw both tasks, and wrong if it saw only the other. The two operations differ only in their causal past.
+If the provisional task has the later create, it still took the edit (`late_edit_shows_on_later_create`). That is right if the author saw both tasks, and wrong if it saw only the other. The two operations differ only in their causal past.
 Withholding the id would be safe, but the operation also looks like a crew mate's edit of a merged slot in this release, which would then be pending until later snapshots come.
 That was built, in the reverted commit "Withhold a provisional task with the later create after a peer's edit". The case and the other cases on namesakes passed.
 `an_untranslated_edit_of_two_merged_tasks_shows_on_the_task_that_translation_chooses` failed, since both tasks were pending.
+[The dot of an operation](../bugs/0.7/late-edit-shows-on-later-create.md) now tells the two apart.
 By reasoning, a provisional task that has left the board before the edit arrives also takes it.
 
 ## What kept devices provisional

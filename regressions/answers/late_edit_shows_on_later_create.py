@@ -1,5 +1,5 @@
 """Expected: a tablet does not show an edit of 0.3.0 on a namesake with a later create, which its author has not seen.
-Now: it shows the edit there until snapshots arrive. The control edits after the upgrade.
+Once: it showed the edit there until snapshots arrived. The control edits after the upgrade.
 """
 
 from support.case import IS_CONTROL

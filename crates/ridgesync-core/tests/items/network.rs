@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError,
-    ProvisionalSlots, TaskIndex, Value, build_provisional_restoration, build_repair_with_limit,
+    ProvisionalSlots, TaskIndex, Value, assign_dot, build_provisional_restoration, build_repair_with_limit,
     build_restoration, build_slices, coalesce_entries, collect_slices, compress_paths,
     list_current_conflicts, needs_restoration, parse_slice, validate_slice,
 };
-use ridgesync_core::{BoardId, Dot, Entry, Stamp};
+use ridgesync_core::{BoardId, Dot, Entry, Stamp, WriterId};
 
 use crate::released_rules::{build_released_repair, downgrade_slices};
 
@@ -113,6 +113,15 @@ impl Network {
     pub fn commit(&mut self, device: usize, operations: &[Operation]) -> Stamp {
         self.devices.iter_mut().for_each(|device| device.time_s += 1);
         self.try_commit(device, operations).unwrap()
+    }
+
+    /// Like [`Network::commit`], with the dot that a replica gives its operations on tasks.
+    pub fn commit_with_dot(&mut self, device: usize, operations: &[Operation]) {
+        self.devices.iter_mut().for_each(|device| device.time_s += 1);
+        let (stamp, dot) = (self.next_stamp(device), Dot::new(WriterId(1), self.log.len() as u32 + 1));
+        let mut slices = build_slices(&self.devices[device].boards, operations, stamp).unwrap();
+        assign_dot(&mut slices, stamp, dot);
+        self.append_entry(device, slices);
     }
 
     /// Applies the entry at `index` and its causal past, and the repairs that belong to the same atomic step.

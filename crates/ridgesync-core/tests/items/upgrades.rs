@@ -542,7 +542,7 @@ fn an_untranslated_edit_of_two_merged_tasks_shows_on_the_task_that_translation_c
         network.deliver_all();
         upgrade_all(&mut network);
         network.replace_provisional_boards(1);
-        network.commit(3, &[set_field(Z, "t", "b", Some(3))]);
+        network.commit_with_dot(3, &[set_field(Z, "t", "b", Some(3))]);
         for device in 0..2 {
             network.deliver(device, network.log.len() - 1);
             let items = network.devices[device].boards[&Z].items(Z);

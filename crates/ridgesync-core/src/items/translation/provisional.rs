@@ -322,7 +322,8 @@ impl SlotData<'_> {
 
     /// Whether its task is on `board` beside that of `other`, which lacks a value of a peer's edit without facts and birth that
     /// has followed its arrival. The log decides, since a later value in this slot can have replaced that of the edit.
-    /// If this task has the later create, it keeps the edit, as in [`SlotData::rank_as_target`].
+    /// If this task has the later create, it keeps an edit with a dot, as in [`SlotData::rank_as_target`]. That lacks facts only
+    /// if its author had both tasks in one slot.
     fn has_ambiguous_edit(
         &self,
         board: BoardId,
@@ -334,12 +335,12 @@ impl SlotData<'_> {
             && self.tallies.slice_count > 1
             && self.is_located(board)
             && self.counters.is_empty()
-            && self.content.created < other.content.created
             && has_operation(board, &|operation, stamp, is_own| {
                 let Effect::Update { fields, .. } = &operation.effect else { return false };
                 operation.key() == self.key()
                     && operation.facts.is_none()
                     && !is_own
+                    && (self.content.created < other.content.created || operation.dot.is_none())
                     && stamp > arrival.stamp
                     && fields.iter().any(|field| other.content.get_stamp(field.name) < Some(stamp))
             })
