@@ -242,6 +242,13 @@ impl<'a> AssuredFlood<'a> {
         (is_declared || self.rates[index] <= MAX_UPLINK_BYTES_PER_S) && !archive && !courier
     }
 
+    /// Whether `device` downloads more than its own boards need on the contact with `index`. With `no_relay` a dialer does
+    /// not, and each device dials the later ones of its contact.
+    fn accepts_relay_data(&self, index: usize, device: usize) -> bool {
+        let contact = &self.contacts[index];
+        !self.run.scenario.links[contact.link].no_relay || contact.devices.last() == Some(&device)
+    }
+
     /// Whether the budget of `device` holds its `state_bytes`, every entry that it does not know to be archived, and
     /// `extra_bytes`. Entries count twice, since the size of a move is a guess, and a quarter of a budget is reserved for
     /// them.
@@ -464,12 +471,9 @@ impl<'a> AssuredFlood<'a> {
             self.apply_events(device, at);
             if self.is_archive(device) {
                 self.accept_at_archive(device, offer);
-            } else if self.run.scenario.links[contact.link].no_relay {
-                // Only an archive's own answer, below, is assured.
-                self.learn_write_off(at, device, offer);
             } else {
                 self.learn_write_off(at, device, offer);
-                self.accept_answers(device, offer);
+                self.accept_answers(index, device, offer);
                 self.accept_entries(index, device, offer);
                 self.accept_holder_answer(device, offer);
             }
@@ -512,9 +516,10 @@ impl<'a> AssuredFlood<'a> {
         }
     }
 
-    fn accept_answers(&mut self, device: usize, offer: &Offer) {
+    fn accept_answers(&mut self, index: usize, device: usize, offer: &Offer) {
+        let relayed = offer.relayed.get(&device).filter(|_| self.accepts_relay_data(index, device));
         let knowledge = &mut self.knowledge[device];
-        if let Some(relayed) = offer.relayed.get(&device) {
+        if let Some(relayed) = relayed {
             let relayed = if offer.has_answers { relayed } else { &relayed.remove_answers() };
             knowledge.round_trips = knowledge.round_trips.union(relayed);
         }
@@ -537,8 +542,17 @@ impl<'a> AssuredFlood<'a> {
     fn accept_entries(&mut self, index: usize, device: usize, offer: &Offer) {
         let (is_relay, is_metered) = (self.is_relay[device], self.is_metered(index, device));
         let has_other_tablet = self.contacts[index].devices.len() > offer.archive_states.len() + 1;
-        let has_room = self.has_room(device, 0);
+        let (has_room, accepts_relay_data) =
+            (self.has_room(device, 0), self.accepts_relay_data(index, device));
         let holdings = &mut self.knowledge[device].holdings;
+        if !accepts_relay_data {
+            // An archive's own answer has all that the archive offers.
+            if has_other_tablet {
+                offer.archive_states.iter().for_each(|state| holdings.add_answer(state));
+                holdings.accept_own_transactions(self.run, &offer.unexpired);
+            }
+            return;
+        }
         holdings.add_offered(if is_metered { &offer.unarchived } else { &offer.unexpired });
         if has_room && !is_relay {
             holdings.add_carried(&offer.unarchived);

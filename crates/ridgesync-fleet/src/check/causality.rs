@@ -207,19 +207,23 @@ mod tests {
     const CHAIN_LENGTH: u32 = 4;
 
     proptest! {
+        #![proptest_config(ProptestConfig::with_cases(10_000))]
+
         /// The graphs have cycles too, which possible predecessors can cause.
         #[test]
         fn the_closed_frontier_is_the_least_fixed_point(
-            graph in prop::collection::vec(prop::collection::vec(0..CHAIN_COUNT * CHAIN_LENGTH, 0..2), 16),
+            graph in prop::collection::vec(prop::collection::vec(0..CHAIN_COUNT * CHAIN_LENGTH, 0..=3), 16),
+            certain_count in 0..=3usize,
+            start_lengths in prop::collection::vec(0..=CHAIN_LENGTH, 4),
             lengths in prop::collection::vec(0..=CHAIN_LENGTH, 4),
             written_off in prop::collection::vec(0..CHAIN_COUNT * CHAIN_LENGTH, 0..3),
         ) {
-            let causality = Causality::from_predecessors(graph.iter().map(|entries| Predecessors {
-                certain: entries.iter().map(|entry| Prefix { chain: entry / CHAIN_LENGTH, end: entry + 1 }).collect(),
-                possible: Vec::new(),
+            let causality = Causality::from_predecessors(graph.iter().map(|entries| {
+                let mut prefixes = entries.iter().map(|entry| Prefix { chain: entry / CHAIN_LENGTH, end: entry + 1 });
+                Predecessors { certain: prefixes.by_ref().take(certain_count).collect(), possible: prefixes.collect() }
             }));
-            let starts: Frontier = (0..CHAIN_COUNT).map(|chain| chain * CHAIN_LENGTH).collect();
-            let frontier: Frontier = starts.iter().zip(lengths).map(|(start, length)| start + length).collect();
+            let build_frontier = |lengths: Vec<u32>| (0..).zip(lengths).map(|(chain, length)| chain * CHAIN_LENGTH + length).collect();
+            let (starts, frontier): (Frontier, Frontier) = (build_frontier(start_lengths), build_frontier(lengths));
             let mut expected = starts.clone();
             while let Some(chain) = (0..expected.len()).find(|&chain| {
                 let (entry, is_closed) = (expected[chain], |other: &u32| *other < expected[(other / CHAIN_LENGTH) as usize]);

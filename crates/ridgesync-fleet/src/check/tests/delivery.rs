@@ -144,6 +144,22 @@ fn without_a_budget_a_device_takes_the_transactions_on_its_boards() {
 }
 
 #[test]
+fn no_relay_excuses_only_the_relay_data_of_the_dialer() {
+    for (board, devices, expected) in
+        [("y", ["b", "a"], 1), ("y", ["a", "b"], 1), ("x", ["b", "a"], 0), ("x", ["a", "b"], 1)]
+    {
+        let mut script = Script::new(&[
+            build_write(1, "a", &[board]),
+            build_meeting(10, 60, "<slow>", devices),
+            build_wifi_meeting(100, ["b", "c"]),
+        ]);
+        script.scenario.links[1].no_relay = true;
+        script.commit(0);
+        assert_eq!(script.count_undelivered(), expected, "board {board}, devices {devices:?}");
+    }
+}
+
+#[test]
 fn a_device_passes_on_what_a_short_meeting_delivered_after_the_author_has_lost_it() {
     for is_archive in [false, true] {
         let mut script = Script::new(&[
