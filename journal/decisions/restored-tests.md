@@ -56,3 +56,5 @@ One of its 100 measurements was 228 kB, which is within the limit. That was not 
 | `joined_board_on_damaged_full_disk` | It draws until one draw is refused, after 58 in one run, and each acknowledged draw must survive a kill. |
 | `clients_work_with_release_0_4` | A write with an unknown query key must be refused without effect. |
 | `data-directory-protection` of the audit | It also damages each copy of the identity alone, which a start must restore. |
+| The checker's rule for `no_relay` | Only a dialer is excused, and only from relay data. With `no_relay` on every link of 100 tiny scenarios, 40 of them relays-only, nothing was undelivered or late. |
+| The property test of `find_closed_frontier` | Up to three certain or possible predecessors, any start, and 10,000 cases. |

@@ -113,4 +113,4 @@ None of these is traced, and none has a test.
 - In run 2 a gateway peaked at 9.4 GB of memory.
 - An independent reading found that the checker's rule for a link with `no_relay` exempts every device but an archive. So it excuses too much in a hand-written meeting on such a link between two tablets, or
   between a tablet and a courier. Generated scenarios have none.
-- The same reading found that the property test of `find_closed_frontier` gives an entry at most one predecessor.
+- The same reading found that the property test of `find_closed_frontier` gives an entry at most one predecessor. Both are [corrected](restored-tests.md#others).
