@@ -123,8 +123,10 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [replaced-lineages](decisions/replaced-lineages.md) | A lineage continues through a reboot, and a restored directory tells the fleet which lineages it has replaced. |
 | [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation. |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
+| [restored-tests](decisions/restored-tests.md) | Each weakened case was run with its original defect put back. Two passed with it, and now fail. One open bug had been hidden. |
 | [restricted-board-marker](decisions/restricted-board-marker.md) | The top 16 bits of a restricted board's counter are fixed. A board without that marker is ordinary, and one with it is withheld until its name or a value has arrived. |
 | [restricted-boards](decisions/restricted-boards.md) | Values are sealed as text at the node's API, and reads go through one presented view with decrypted copies. Keys regress from the authority's, so a grant is one key and nothing further is stored. |
+| [resumable-bounds](decisions/resumable-bounds.md) | A device downloads every row of the stamp bounds before the entries that they bound, in buckets that it caches. |
 | [retention](decisions/retention.md) | History is evicted for room, never for age alone, and the neighborhood's goes last. |
 | [round-trip-check](decisions/round-trip-check.md) | Delivery without a visit to an archive. |
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
@@ -236,6 +238,7 @@ Each has a file of its own.
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)
 - [A link that was declared local got the encoding of an uplink](bugs/0.7/declared-local-link-gets-compact-encoding.md)
 - [A tablet left a closed board that it had just joined](bugs/0.7/default-join-leaves-closed-board.md)
+- [`departures` named the destination of a namesake](bugs/0.7/departure-names-namesake.md)
 - [A tablet looked fresh through an archive that was cut off from the other](bugs/0.7/disconnected-archive-makes-tablet-look-fresh.md)
 - [Meetings brought many times the relay budget](bugs/0.7/downloads-exceed-relay-budget.md)
 - [An edit of a merged task loses to its causal past](bugs/0.7/edit-of-merged-task-loses-to-its-past.md)
@@ -274,6 +277,7 @@ Each has a file of its own.
 - [A history listed a create's shown fields as lost](bugs/0.7/history-lists-shown-fields-as-lost.md)
 - [The console named a later item with the same id](bugs/0.7/history-names-later-item.md)
 - [History omitted an edit that followed a written-off move](bugs/0.7/history-omits-edit-after-written-off-move.md)
+- [The pages of a history misordered concurrent changes](bugs/0.7/history-pages-misorder-changes.md)
 - [A tablet held back more archived transactions than its limit](bugs/0.7/hold-back-exceeds-limit.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
 - [An edit on a hot board carried a vector](bugs/0.7/hot-board-edit-carries-vector.md)
@@ -283,6 +287,7 @@ Each has a file of its own.
 - [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
+- [A late edit of 0.3.0 showed on a namesake with a later create](bugs/0.7/late-edit-shows-on-later-create.md)
 - [A file that a meeting has overtaken inflates every export](bugs/0.7/late-file-inflates-every-export.md)
 - [The lineage mistook a return for a restart, and a restart for a move](bugs/0.7/lineage-misjudges-moves.md)
 - [Conflicts, pages and names that depend on other data](bugs/0.7/listings-that-wait-for-other-data.md)
@@ -295,6 +300,7 @@ Each has a file of its own.
 - [A meeting during a backup left a tablet unable to write](bugs/0.7/meeting-during-backup-blocks-writes.md)
 - [A member that has heard of a withdrawal writes under the old key](bugs/0.7/member-writes-under-withdrawn-key.md)
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
+- [A moved substitute beat the reissued value that it stood for](bugs/0.7/moved-substitute-beats-reissue.md)
 - [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
@@ -336,6 +342,7 @@ Each has a file of its own.
 - [Slow uploads made tablets redial again and again](bugs/0.7/slow-upload-causes-redials.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
+- [A holder of only the source lists no lost move](bugs/0.7/source-holder-lists-no-lost-move.md)
 - [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
 - [A tablet whose process stalled during its claim downloaded beside its leader](bugs/0.7/stalled-tablet-leads-too.md)
 - [A session was current while another brought its backlog](bugs/0.7/standby-session-is-current-during-backlog.md)
