@@ -20,3 +20,6 @@ for camera, name in (("north", "IMG_0001.JPG"), ("south", "IMG_0002.JPG" if IS_C
     run_cli(crew, "attachment", "add", str(path), "--item", "line-7").check_returncode()
 fields = crew.read_items(board)["line-7"]["fields"]
 check_condition(len(fields) == 2, f"two photos were added, and the item has {fields}")
+if not IS_CONTROL:
+    expected_names = {f"IMG_0001-{reference['blob'][:6]}.JPG" for reference in fields.values()}
+    check_condition(set(fields) == expected_names, f"the fields are {sorted(fields)}, expected {expected_names}")

@@ -1,38 +1,41 @@
-"""Expected: a restored archive regains a requested attachment from its author through files, as it does in meetings.
-The author writes no reply to a reply, and an old file does not make it send the attachment again.
-Without the fix: the archive drops the request in a tablet's file, while the author reports `archived`.
+"""Expected: round trips of files refill a restored archive from the author, as a meeting does.
+
+In the faulty release no option put an archived transaction in a file. So the archive never regained it, and held back
+every later edit of that camp. The control's backup has the transaction.
 """
 
-from support.attachments import add_attachment, get_attachment_state, read_attachment
-from support.bundles import export_bundle, import_bundle
+from support.api import read_count
 from support.case import IS_CONTROL, check_condition
+from support.cli import run_cli
 from support.fleet import Fleet
+from support.meetings import add_holder
+from support.operations import build_draw, build_supply
 
 fleet = Fleet()
-hq, author, reader = fleet.add_node("hq", is_archive=True), fleet.add_node("author"), fleet.add_node("reader")
-board = hq.create_board()
-for tablet in (author, reader):
-    tablet.sync_with(hq, join=[board])
-backup = hq.create_backup()
-attachment = add_attachment(author, b"photo")
-author.sync_with(hq)
-hq.restore_backup(backup)
-assert read_attachment(reader, attachment) is None
-path, author_states = f"{fleet.directory}/camp.bundle", []
-for index, tablet in enumerate((reader, author, author, reader)):
-    if IS_CONTROL:
-        tablet.sync_with(hq)
-        continue
-    export_bundle(tablet, path)
-    import_bundle(hq, path, f"{path}.{index}")
-    import_bundle(tablet, f"{path}.{index}")
-    author_states.append(get_attachment_state(author, attachment))
-if not IS_CONTROL:
-    import_bundle(author, f"{path}.1")
-states = [get_attachment_state(node, attachment) for node in (hq, author, reader)]
+archive = fleet.add_node("archive", is_archive=True)
+board = archive.create_board()
+archive.commit_operations(build_supply(board))
+tablet = add_holder(fleet, "tablet", archive, board)
+camp_path, reply_path = fleet.directory + "/camp.bundle", fleet.directory + "/reply.bundle"
+
+
+def exchange_files():
+    run_cli(tablet, "bundle", "export", camp_path, "--all-boards").check_returncode()
+    run_cli(archive, "bundle", "import", camp_path, "--reply", reply_path).check_returncode()
+    run_cli(tablet, "bundle", "import", reply_path).check_returncode()
+
+
+backup_path = archive.create_backup()
+transaction = tablet.commit_operations(build_draw(board, 1))
+exchange_files()
+assert tablet.get_transaction_state(transaction) == "archived"
+archive.restore_backup(archive.create_backup() if IS_CONTROL else backup_path)
+tablet.commit_operations(build_draw(board, 2))
+for _ in range(5):
+    exchange_files()
+count, status = read_count(archive, board), archive.get_status()
 check_condition(
-    read_attachment(reader, attachment) == b"photo"
-    and states == ["archived"] * 3
-    and (IS_CONTROL or author_states[1] == "saved"),
-    f"the archive, the author and the reader report {states}, and the author has reported {author_states}",
+    count == 37,
+    f"after 5 round trips the archive shows the count {count}, expected 37; "
+    f"held_back_count is {status['held_back_count']} and missing_count {status['missing_count']}",
 )

@@ -36,6 +36,11 @@ def mount_small_disk(path, size_bytes):
     mount_privately("tmpfs", path, "tmpfs", 0, f"size={size_bytes}")
 
 
+def simulate_reboot() -> None:
+    """Gives the nodes that start later an empty /dev/shm, as a reboot does."""
+    mount_privately("tmpfs", "/dev/shm", "tmpfs", 0, "")
+
+
 def mount_hosts_file(path, content):
     Path(path).write_text(content)
     mount_privately(path, "/etc/hosts", "", MS_BIND, "")

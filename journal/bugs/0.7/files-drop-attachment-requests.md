@@ -13,6 +13,6 @@ requested copy takes. That copy is unarchived again, is pinned on its author, an
 
 A list of the archive's requests on the tablet was rejected: nothing would end it once the camp has meetings again. An id that the tablet draws was too: each import of an old file would repeat the upload.
 
-**Test.** `progress/files_never_refill_restored_archive`, `progress/relay_drops_request_in_file`, `progress/late_reply_loses_attachment`.
+**Test.** `progress/files_never_return_attachment_to_archive`, `progress/relay_drops_request_in_file`, `progress/late_reply_loses_attachment`.
 
 **Cost.** Up to 11 bytes in a file, and 17 for each request that it now carries. A copy that one archive requests travels again although another archive has it.
