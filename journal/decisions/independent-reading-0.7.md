@@ -10,7 +10,7 @@ today's format. The experiments ran on real nodes of c9b14ff5, once each unless 
 | [Unarchived transactions have no hold-back bound](hold-back.md#why-unarchived-transactions-have-no-bound) | Holds | Saved and Causal |
 | [`unstored_board_keeps_outdated_name`](../bugs/0.7/listings-that-wait-for-other-data.md) | Holds | R14 |
 | [`uplink_omits_unknown_board`](delivery-limits.md#a-board-that-the-relay-has-not-heard-of) | Holds | R13 as worded |
-| [`source_holder_lists_no_lost_move`](../bugs/0.7/listings-that-wait-for-other-data.md) | Does not hold | |
+| [`source_holder_lists_no_lost_move`](../bugs/0.7/source-holder-lists-no-lost-move.md) | Does not hold | |
 | [`join_overtaken_by_catch_ups`](delivery-limits.md#a-join-that-another-path-overtakes) | Does not hold for the case. It holds for another history. | R3 and R14 |
 | [`edit_waits_for_unstored_board`](delivery-limits.md#an-unarchived-past-on-another-board) | Does not hold for the case | |
 | [`crew_mate_lacks_unchanged_board`](delivery-limits.md#still-open) | Does not hold for the case | |
@@ -28,7 +28,7 @@ is empty, and the entry is archived. The premise that the argument names, no dow
 
 ## Those that do not
 
-**A lost move.** No proof is offered. The dispatcher has both departures, the entry itself names a format that decides from them, and release 0.5.0 passes the case.
+**A lost move.** The entry records a failed attempt, and offers no proof. The dispatcher has both departures whole, the entry names two designs that are left, and release 0.5.0 passes the case.
 
 **An overtaken join.** The argument takes "the leader downloads only the first slice" from R14. That is a property of the format: `"relay":false` already downloads an unarchived transaction whole.
 A format that never trims a transaction on the requester's own boards passes the case. When the leader got each T before the archive did, today's code completed the join.
@@ -54,7 +54,7 @@ Both pass on deee3629. Release 0.6.0 passes the second, so that one is a regress
 
 ## Changed tests
 
-All changes of existing tests from deee3629 to LAST_COMMIT were read. No Rust test was run.
+All changes of existing tests from deee3629 to b39caee3 were read. No Rust test was run.
 
 | test | weaker how | now |
 |---|---|---|
@@ -73,3 +73,5 @@ These have another workload, and are as strict:
 | `damaged_run_keeps_task_pending`, `joined_board_on_damaged_full_disk`, `late_edit_replaces_substitute_of_tablet` | One more field, draws until a refusal, and two more scenarios |
 | `created_boards.rs` | The tests of hidden duplicate boards went with that mechanism. Their successors require one board with all writes. |
 | Two tests of replies in `bundles.rs` | They count the entries of the addressed reply instead of any export. |
+| `an_untranslated_edit_of_two_merged_tasks_shows_on_the_task_that_translation_chooses` | Its upgraded author's edit has a dot, as a replica's has. An edit without one now makes the id pending. |
+| `random_histories.rs` | Its expected fields omit the engine's own markers, which no item shows. |
