@@ -1,6 +1,6 @@
 # The identity of a request
 
-> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation.
+> Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn.
 
 ## Problem
 
@@ -37,31 +37,26 @@ A state transfer and a snapshot have no identities. A stored entry grows by 9 by
 Deriving alone would diverge. A new board counts as empty at the visible cut, and a private one as covered by every archived entry. Both are false for a board that a replaced disk has created: an archive can write on it as soon as it has the name.
 So such a board is never private, and starts as unverified unless the log and the archives' list of foreign writes show that no visible entry touches it.
 
-That first attempt was withdrawn, since it [broke Atomic and stalled crews](../bugs/0.7/retried-board-creation.md). Notices that hid the unused one of two random ids replaced it, and left three wrong answers.
+**Withdrawn.** The derived ids [broke Atomic and stalled crews](../bugs/0.7/retried-board-creation.md).
 
 ### The second attempt
 
-The first one asked whether a visible entry touches the board, which a tablet cannot know. The second makes every entry on the board follow a *creation entry* of its tablet. A cut can then touch the board only if it has an own entry
-that the log lacks, which never holds without a restore. So a new board is empty and private as before, and the rule that ends a private board already stops at such an entry.
+The first one asked whether a visible entry touches the board, which a tablet cannot know. Commit `67c5fb52` made every entry on the board follow a *creation entry* of its tablet: the label listed those entries, and an archive waited for one.
+A cut can then touch the board only if it has an own entry that the log lacks. A tablet in that state joined the board, and every other showed it empty and private. Write-offs of own entries changed the hash, and imports kept consecutive ids.
 
-The one write that followed no creation entry was that of a device which had only the name. The label now lists those entries, and an archive waits for one.
+It passed the three open cases 20 times each, the three cases of the first attempt, and 600 random histories with a check of Atomic. A tester then found these faults on real nodes. I had foreseen all four, and had taken them for costs.
 
-| for a tablet whose cut has unknown own entries | result |
+| case in `progress/` | fault |
 |---|---|
-| Show the board empty | It breaks Atomic: the first attempt. |
-| Draw a random id | Rejected on paper. It stays available, but keeps the wrong answers and their notices. |
-| A writer of its own for each creation, so that the cut tells | Rejected on paper. Both attempts would have one dot, or the nonce would be too short. |
-| **Join the board** | Chosen. A new board of such a tablet is `joining` until an archive serves it. |
+| `scattered_board_ids_fill_windows` | The console gives every board a `request_id`. With 20,000 derived ids, the directory took 70 kB for each new peer, in place of 1.5 kB. |
+| `scattered_board_ids_block_crew_mate` | 400 such ids exceeded the 1 KiB for the list of foreign writes, so a crew mate's edits stalled. |
+| `restored_tablet_cannot_write_on_new_board` | A tablet whose cut had unknown own entries joined each new board, which broke Available. |
+| `name_outlives_creation_entry` | A name spread without its creation entry, which a restore removed. A join of that board never ended. |
 
-| how an archive recognizes the board | result |
-|---|---|
-| A marker in the id | Rejected on paper. Sixteen bits leave 24 for the hash, and fewer match too many boards of earlier releases. |
-| **An update in the label** | Chosen. By the format, it takes about 14 bytes for each such board of a tablet. |
+A variant derived at most 64 ids on each device, drew a random id in place of the join, and let the list of foreign writes name a whole creator. It passed the second and third case. It was dropped: it needs the notices of duplicates as well,
+keeps the fourth fault, and by the format 4,000 tablets that each create five boards in one run would have about four times the directory.
 
-A placeholder can have been any creation entry. Joining each board of such a tablet for good would break Available, so its write-offs are part of the hash.
-
-Derived ids are scattered, and by the format each takes about 4 bytes in a set. Relaying tablets exchange their whole directories, so 20,000 imported boards would add about 80 kB to each first meeting.
-The requests of `ridgesync import` therefore keep consecutive ids. It finds its boards by name, and its items have no `request_id`.
+**Withdrawn.** An id that is a function of its request cannot be consecutive with the others. A third attempt first needs sets of boards whose cost does not depend on that, such as directories that peers compare by digests.
 
 ## Left
 

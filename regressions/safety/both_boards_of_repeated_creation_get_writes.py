@@ -1,6 +1,6 @@
 """Expected: one `request_id` gives one board, with the items that were written on each id that it returned (A2, P1).
-In the faulty build, if both the first board and that of a restored tablet's retry get writes, both stay. In the control
-the first commit returns before the retry.
+Open: if both the first board and that of a restored tablet's retry get writes, both stay. In the control the first
+commit returns before the retry.
 """
 
 from support.case import IS_CONTROL, check_condition

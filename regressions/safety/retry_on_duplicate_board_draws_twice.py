@@ -1,6 +1,6 @@
 """Expected: a client that repeats its requests after a restore draws once (A5). It creates a board, and then moves a
-task to the returned id and draws 3. In the faulty build the retry gets another id, so its transaction is no copy of
-the first. In the control the first commits return before the retries.
+task to the returned id and draws 3. The retry gets another id, so its transaction is no copy of the first. In the
+control the first commits return before the retries.
 """
 
 from support.api import read_count

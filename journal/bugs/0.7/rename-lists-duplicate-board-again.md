@@ -6,8 +6,8 @@
 
 **Cause.** `View::list_boards` omitted a duplicate only while the present names were equal.
 
-**Fix.** A repeated creation [returns the same board](retried-board-creation.md).
+**Fix.** It compares the first names.
 
-**Test.** `answers/rename_lists_duplicate_board_again`.
+**Test.** `answers/rename_lists_duplicate_board_again`, and `a_rename_lists_no_unused_duplicate`.
 
-**Cost.** That of the derived ids.
+**Cost.** None.

@@ -6,8 +6,8 @@
 
 **Cause.** The repeated creation returns another id, so the next request has other operations and is no copy.
 
-**Fix.** A repeated creation [returns the same board](retried-board-creation.md).
+**Fix.** Open. Derived ids passed the case, and were [withdrawn again](../../decisions/request-identity.md#the-second-attempt). Not attempted: the comparison of copies could treat the boards of a `DuplicateBoards` notice as equal.
 
-**Test.** `safety/retry_on_duplicate_board_draws_twice`.
+**Test.** `safety/retry_on_duplicate_board_draws_twice`, an expected failure.
 
-**Cost.** That of the derived ids.
+**Cost.** None.

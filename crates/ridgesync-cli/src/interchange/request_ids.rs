@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::import_file::FileBoard;
 
 /// The start of the numbered request ids that create `board`. Every import uses the same sequence, so the request of an
-/// interrupted one creates no second board if it arrives late. A node gives consecutive ids to the boards of these prefixes.
+/// interrupted one creates no second board if it arrives late.
 pub fn format_create_prefix(board: &FileBoard) -> String {
     let name_hash = xxh3_128(board.get_name().as_bytes());
     match board.is_closed {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::duplicates::{LostVersions, Redirection};
-use crate::{DeviceId, Dot, DotRange, DotSet, RequestCopy};
+use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, RequestCopy};
 
 /// An order that the fleet authority signs, or a report that any device can issue.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +53,15 @@ pub enum Notice {
         /// The part of the request's identity that releases before 0.7 did not store.
         extension: u64,
     },
+    /// A restored device has created two boards for one request. Devices list one that they do not store only if it is needed.
+    DuplicateBoards {
+        /// The board whose creation has the lower stamp.
+        earlier: BoardId,
+        /// The other one.
+        later: BoardId,
+    },
+    /// A transaction has written on this board of a [`Notice::DuplicateBoards`], so every device lists it.
+    UsedBoard(BoardId),
     /// Like a [`Notice::Statement`], but a report.
     UnsignedStatement(Arc<[u8]>),
     /// Another store of its device has been in use since this [lineage](crate::ReplicaConfig::lineage) began.
@@ -113,7 +122,8 @@ impl Notice {
     /// Whether the notice is within its limits.
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Revocation { .. } | Self::ReplacedLineage(_) => true,
+            Self::Revocation { .. } | Self::UsedBoard(_) | Self::ReplacedLineage(_) => true,
+            Self::DuplicateBoards { earlier, later } => earlier != later,
             Self::RangeRevocation { first, last } => first <= last,
             Self::Statement(content) | Self::UnsignedStatement(content) => {
                 content.len() <= Self::MAX_STATEMENT_LENGTH

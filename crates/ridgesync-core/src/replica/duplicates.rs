@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::lineage::is_from_lineage;
 use super::log::append_tagged_entry;
-use super::requests::{RequestOutcome, list_recorded_requests, list_requests_without_hash};
+use super::requests::{
+    RequestOutcome, find_created_board, list_recorded_requests, list_requests_without_hash,
+};
 use super::staging::Staging;
 use crate::causality::select_outside_past;
 use crate::duplicates::{
@@ -19,7 +21,7 @@ use crate::items::find_wall_s;
 use crate::state::{LogEvent, NoticeEvent, State};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::types::serialization::serialize;
-use crate::{DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, Notice, Stamp};
 
 /// The most entries that one call reads to index them, or to find out whether one copy follows another.
 const MAX_SCANNED_COUNT: u32 = 1 << 14;
@@ -48,6 +50,7 @@ pub fn find_duplicates(staging: &mut Staging<impl Store>, entries: &[Entry]) -> 
                 index_entry(staging, &create_request_key(device, hash), entry.dot, entry.is_whole())?;
             if !others.is_empty() {
                 groups.extend(compare_copies(staging, entry, &others, &mut retries)?);
+                record_notices(staging, compare_created_boards(staging, entry, &others)?)?;
             }
         }
     }
@@ -279,6 +282,36 @@ fn compare_copies(
     }
     copies.sort_by_key(|copy| copy.dot);
     Ok(Some(copies.iter().map(|copy| RequestCopy::new(copy.as_ref())).collect()))
+}
+
+/// If `entry` has created a board, a notice for each of the `others` with its request hash that has created another.
+fn compare_created_boards(
+    staging: &Staging<impl Store>,
+    entry: EntryRef<'_>,
+    others: &DotSet,
+) -> Result<BTreeSet<Notice>, StoreError> {
+    let mut notices = BTreeSet::new();
+    let Some(board) = find_created_board(entry) else { return Ok(notices) };
+    staging.store.scan_dots(others, &mut |other| {
+        let identities = entry.get_request_identity().zip(other.get_request_identity());
+        if let Some(other_board) = find_created_board(other).filter(|other_board| *other_board != board)
+            && !identities.is_some_and(|(own, other)| own.differs_from(other))
+        {
+            let mut creations = [(entry.stamp, board), (other.stamp, other_board)];
+            creations.sort();
+            notices.insert(Notice::DuplicateBoards { earlier: creations[0].1, later: creations[1].1 });
+        }
+    })?;
+    Ok(notices)
+}
+
+/// Issues a [`Notice::UsedBoard`] for each duplicate that has a slot here.
+pub fn report_used_boards(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    let state = &staging.state;
+    let is_used = |board: &BoardId| state.boards().get(board).is_some_and(|slots| slots.slot_count() > 0);
+    let notices =
+        state.notices().list_duplicate_boards().flatten().filter(is_used).map(Notice::UsedBoard).collect();
+    record_notices(staging, notices).map(drop)
 }
 
 /// Whether the log shows that `head` causally follows one of `copies` that has a later wall time.

@@ -4,8 +4,7 @@ use super::log::append_entry;
 use super::lost_past::find_incomplete_board;
 use super::private_boards::mark_private;
 use super::recovery::check_own_past;
-use super::requested_boards::{append_creation_entry, create_requested_board, has_derived_id};
-use super::requests::{read_outcome, record_request};
+use super::requests::{publish_board_request, read_outcome, record_request};
 use super::tasks::closed_boards::{forget_automatic_leaves, update_closing};
 use super::tasks::due_slots::repair_boards;
 use super::tasks::future_stamps::FutureStamps;
@@ -57,8 +56,7 @@ impl<S: Store> Replica<S> {
         self.create_board_once(name, None)
     }
 
-    /// Like [`Replica::create_board`]. A repeated `request_id` returns the first board, also after a restore. A restored
-    /// tablet joins the board if it may lack writes there.
+    /// Like [`Replica::create_board`]. A repeated `request_id` returns the first board and writes nothing.
     pub fn create_board_once(
         &mut self,
         name: &str,
@@ -77,19 +75,13 @@ impl<S: Store> Replica<S> {
         }
         Ok(self.run_staged(|staging, _| {
             drop_gateway_boards(staging)?;
-            let board = match request_id.filter(|request_id| has_derived_id(request_id)) {
-                Some(request_id) => create_requested_board(staging, name, request_id)?,
-                None => {
-                    let board = staging.author.allocate_board_id(&staging.state, name);
-                    staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
-                    staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
-                    mark_private(staging, board)?;
-                    if let Some(request_id) = request_id {
-                        append_creation_entry(staging, request_id, board)?;
-                    }
-                    board
-                }
-            };
+            let board = staging.author.allocate_board_id(&staging.state, name);
+            staging.record(DirectoryEvent::BoardsNamed(vec![(board, name.to_owned())]))?;
+            staging.record(VisibilityEvent::BoardsCreated([board].into_iter().collect()))?;
+            mark_private(staging, board)?;
+            if let Some(request_id) = request_id {
+                publish_board_request(staging, request_id, board)?;
+            }
             record_request(staging, request_id, RequestOutcome::BoardCreated { id: board }).map(|()| board)
         })?)
     }

@@ -23,7 +23,6 @@ mod presentation;
 mod private_boards;
 mod recovery;
 mod reports;
-mod requested_boards;
 mod requests;
 mod sharing;
 mod staging;
@@ -58,8 +57,6 @@ pub struct ReplicaConfig {
     pub lineage: u64,
     /// By default `lineage` is certain, and no earlier one is known.
     pub lineage_evidence: LineageEvidence,
-    /// Equal at every start of this device, and unknown to its clients. The id of a board with a `request_id` derives from it.
-    pub secret: u64,
     /// The most bytes carried for other devices, besides those that custody requires.
     pub relay_budget_bytes: u64,
     /// How long deleted values are kept, and the active boards' history at least. Older history stays while there is room.
@@ -87,7 +84,6 @@ impl ReplicaConfig {
             seed,
             lineage: seed,
             lineage_evidence: LineageEvidence::default(),
-            secret: 0,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
@@ -96,15 +92,8 @@ impl ReplicaConfig {
     }
 
     fn to_settings(self) -> Settings {
-        let Self { seed, secret, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
-        Settings {
-            run: RunId::from_seed(seed),
-            secret,
-            relay_budget_bytes,
-            retention_s,
-            min_coalesced_count,
-            tuning,
-        }
+        let Self { seed, relay_budget_bytes, retention_s, min_coalesced_count, tuning, .. } = self;
+        Settings { run: RunId::from_seed(seed), relay_budget_bytes, retention_s, min_coalesced_count, tuning }
     }
 }
 

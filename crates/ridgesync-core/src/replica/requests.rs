@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Replica;
-use super::requested_boards::find_created_board;
+use super::log::append_entry;
 use super::staging::Staging;
 use crate::duplicates::{list_announced_requests, may_come_from};
 use crate::entry::RequestHash;
@@ -14,7 +14,7 @@ use crate::items::Operation;
 use crate::store::{Store, StoreError, Table};
 use crate::types::request_identity::RequestIdentity;
 use crate::types::serialization::serialize;
-use crate::{AlertId, BoardId, DeviceId, Dot, DotSet, Entry, WriterId};
+use crate::{AlertId, BoardId, DeviceId, Dot, DotSet, Entry, EntryRef, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -158,6 +158,22 @@ fn find_returned_request(
         _ => {}
     }
     Ok(is_match.then_some(outcome))
+}
+
+/// Commits an entry without operations on the new `board`, by which a restored device learns `request_id` again.
+pub fn publish_board_request(
+    staging: &mut Staging<impl Store>,
+    request_id: &str,
+    board: BoardId,
+) -> Result<(), StoreError> {
+    let stamp = staging.state.issue_stamp(staging.wall_s);
+    let identity = RequestIdentity::new(request_id).derive_board_identity();
+    append_entry(staging, stamp, Some(identity), &[(board, Vec::new())]).map(drop)
+}
+
+/// The board of `entry`, if [`publish_board_request`] has written it.
+pub fn find_created_board(entry: EntryRef<'_>) -> Option<BoardId> {
+    entry.slices().next().filter(|(_, slice)| slice.is_empty()).map(|(board, _)| board)
 }
 
 /// The board that `request_id` created on a disk that was since replaced.

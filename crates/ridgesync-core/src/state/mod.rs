@@ -133,7 +133,6 @@ pub(crate) struct State {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Settings {
     pub run: RunId,
-    pub secret: u64,
     pub relay_budget_bytes: u64,
     pub retention_s: u64,
     pub min_coalesced_count: Option<u32>,

@@ -60,7 +60,7 @@ impl EntryRef<'_> {
 }
 
 /// The first 64 bits of the SHA-256 of `bytes`.
-pub(crate) fn compute_digest(bytes: &[u8]) -> u64 {
+fn compute_digest(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*Sha256::digest(bytes).first_chunk().expect("a digest has 32 bytes"))
 }
 

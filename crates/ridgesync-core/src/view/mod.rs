@@ -17,7 +17,7 @@ pub(crate) use self::conflicts::{list_recorded_conflicts, list_reopened_conflict
 pub use self::devices::{DeviceContact, Holders};
 pub use self::presentation::{Presentation, Restriction, Statements, StoredBoard};
 pub use self::status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
-use crate::items::{BoardMap, BoardState};
+use crate::items::{BoardMap, BoardState, select_repeated_part};
 use crate::state::{KnownCut, State};
 use crate::{
     BoardId, BoardSet, Cursor, Delivery, DeviceId, Dot, DotSet, Entry, EntryRef, ReplicaError, SignedNotice,
@@ -123,7 +123,7 @@ impl View {
         self.boards().get(&board).map_or_else(|| self.check_access(board).and(self.0.get_board(board)), Ok)
     }
 
-    /// Every board that this device knows of, ascending by id. An archive omits one whose creation has yet to arrive.
+    /// Every board that this device knows of, ascending by id. An unused duplicate is listed only by a tablet that stores it.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         let known = self
             .0
@@ -131,11 +131,20 @@ impl View {
             .boards()
             .union(&self.0.active().union(self.0.joining()).difference(self.0.hidden()));
         let current_as_of_s = self.get_current_as_of_s();
-        let omitted = match self.is_archive() {
-            true => self.0.select_uncreated_boards(&known.difference(self.0.active())),
-            false => BoardSet::default(),
+        // A restored client can use a `request_id` again for another name. A later rename changes no first name.
+        let get_first_name =
+            |board| self.0.directory().names().get(&board).map(|name| select_repeated_part(name.as_bytes()));
+        let is_omitted = |&(board, counted): &(BoardId, BoardId)| {
+            (self.is_archive() || self.describe_board(board, None).state == BoardStatus::Absent)
+                && known.contains(counted)
+                && get_first_name(board) == get_first_name(counted)
         };
-        known.difference(&omitted).iter().map(|id| self.describe_board(id, current_as_of_s)).collect()
+        let omitted = self.0.notices().list_unused_duplicates().filter(is_omitted).map(|(board, _)| board);
+        known
+            .difference(&omitted.collect())
+            .iter()
+            .map(|id| self.describe_board(id, current_as_of_s))
+            .collect()
     }
 
     /// The name and state of the board `id`.

@@ -31,7 +31,6 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{
     BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice, View,
 };
-use ring::hmac;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -120,7 +119,6 @@ impl Node {
             tuning: crate::session::create_tuning(info.is_archive),
             lineage,
             lineage_evidence,
-            secret: derive_secret(&identity.seed),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer =
@@ -570,10 +568,4 @@ impl Network {
     ) -> JoinHandle<()> {
         self.host.tasks.spawn_on(self.supervisor.clone().run_task(cancellation, task), &self.runtime)
     }
-}
-
-/// The value of [`ReplicaConfig::secret`] for the device key with `seed`. It reveals nothing of that key.
-fn derive_secret(seed: &[u8; 32]) -> u64 {
-    let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, seed), b"ridgesync replica secret 1");
-    u64::from_le_bytes(*tag.as_ref().first_chunk().expect("a tag has 32 bytes"))
 }

@@ -19,7 +19,6 @@ pub fn install_snapshots(
     let state = &staging.state;
     if state.role().is_archive() {
         let unseen = state.directory().boards().difference(state.active());
-        let unseen = unseen.difference(&state.select_uncreated_boards(&unseen));
         return if unseen.is_empty() {
             Ok(false)
         } else {
@@ -145,7 +144,6 @@ fn learn_snapshot_cut(staging: &mut Staging<impl Store>) -> Result<bool, StoreEr
 fn join_created_boards(staging: &mut Staging<impl Store>) -> Result<bool, StoreError> {
     let named = find_boards_to_join_from_log(&staging.state).intersection(staging.state.directory().boards());
     let named = named.difference(staging.state.snapshots().get_staged_boards());
-    let named = named.difference(&staging.state.select_uncreated_boards(&named));
     let created: BoardSet = named.iter().filter(|board| board.creator() == staging.state.device()).collect();
     join_from_log(staging, &created.difference(&select_held_back_boards(staging, &created)?))
 }

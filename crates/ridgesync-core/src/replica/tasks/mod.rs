@@ -53,7 +53,7 @@ use self::transfers::TransferApplication;
 use self::visible_cut::CutExtension;
 use self::write_offs::apply_write_offs;
 use super::alerts::{expire_alerts, follow_alert_scopes};
-use super::duplicates::index_released_entries;
+use super::duplicates::{index_released_entries, report_used_boards};
 use super::staging::Staging;
 use crate::Time;
 use crate::state::{RelayEvent, State};
@@ -168,6 +168,7 @@ impl Tasks {
         // Both can replace boards, so the labels and closings follow.
         apply_board_updates(staging)?;
         follow_alert_scopes(staging)?;
+        report_used_boards(staging)?;
         let has_writes = staging.state.counters() != staging.flushed().counters();
         self.restoration.record_completion(staging, has_writes)
     }

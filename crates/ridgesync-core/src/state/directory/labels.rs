@@ -37,7 +37,7 @@ pub(crate) enum NameOrigin {
     CompleteArchive,
 }
 
-/// A creation, a rename, a closing or a reopening. As in a slot, the greater value wins among equal stamps.
+/// A rename, a closing or a reopening. As in a slot, the greater value wins among equal stamps.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LabelUpdate {
     stamp: Stamp,
@@ -50,8 +50,6 @@ pub(crate) struct LabelUpdate {
 enum LabelValue {
     Name(Arc<str>),
     Closed(bool),
-    /// A tablet has created the board by a request. See `replica::requested_boards`.
-    Created,
 }
 
 /// The labels of all boards, apart from the text of their first names in [`Directory::names`].
@@ -71,12 +69,6 @@ impl Label {
         let name = update.name.map(|name| LabelValue::Name(name.into()));
         let values = name.into_iter().chain(update.closed.map(LabelValue::Closed));
         Self { first_name: None, updates: values.map(|value| LabelUpdate { stamp, value, dot }).collect() }
-    }
-
-    /// The label with the creation entry `dot`. It ranks below each closing and reopening.
-    pub(crate) fn from_creation(dot: Dot) -> Self {
-        let update = LabelUpdate { stamp: Stamp::ZERO, value: LabelValue::Created, dot: Some(dot) };
-        Self { first_name: None, updates: vec![update] }
     }
 
     /// The label with the updates that `slots` show.
@@ -146,13 +138,8 @@ impl Labels {
         &self.incomplete
     }
 
-    /// Whether `board` has been renamed, closed or reopened.
     pub fn has_updates(&self, board: BoardId) -> bool {
-        self.list_updates(board).any(|update| update.value != LabelValue::Created)
-    }
-
-    fn list_updates(&self, board: BoardId) -> impl Iterator<Item = &LabelUpdate> {
-        self.updates.get(&board).into_iter().flat_map(|updates| updates.iter())
+        self.updates.contains_key(&board)
     }
 
     /// Records that the first names of `boards` have `origin`.
@@ -251,7 +238,7 @@ impl State {
             Ok(slots) => slots.list_updates().find_map(|(stamp, update)| Some((stamp, update.closed?))),
             Err(_) => self.list_counted_updates(board).find_map(|update| match update.value {
                 LabelValue::Closed(is_closed) => Some((update.stamp, is_closed)),
-                LabelValue::Name(_) | LabelValue::Created => None,
+                LabelValue::Name(_) => None,
             }),
         }
     }
@@ -261,20 +248,6 @@ impl State {
         self.list_counted_updates(board)
             .find(|update| update.value == LabelValue::Closed(false))
             .map(|update| update.stamp)
-    }
-
-    /// Those of `boards` whose labels have creation entries, none of which is visible. A write there would follow none, so its
-    /// creator could repeat the request and take the board for empty. A revoked creator never shows such a write.
-    pub fn select_uncreated_boards(&self, boards: &BoardSet) -> BoardSet {
-        let is_uncreated = |board: &BoardId| {
-            let updates = self.directory.labels.list_updates(*board);
-            let creations = updates.filter(|update| update.value == LabelValue::Created);
-            let mut dots = creations.filter_map(|update| update.dot).peekable();
-            dots.peek().is_some()
-                && !dots.any(|dot| self.visible().contains(dot))
-                && !self.notices.is_revoked(board.creator())
-        };
-        boards.iter().filter(is_uncreated).collect()
     }
 
     /// The label of `board` without the updates that have no dot, unless the board proves that they are not written off.
@@ -298,7 +271,9 @@ impl State {
 
     /// The updates of `board` whose entries are neither lost nor void, descending.
     fn list_counted_updates(&self, board: BoardId) -> impl Iterator<Item = &LabelUpdate> {
-        self.directory.labels.list_updates(board).filter(|update| {
+        let updates =
+            self.directory.labels.updates.get(&board).into_iter().flat_map(|updates| updates.iter());
+        updates.filter(|update| {
             update
                 .dot
                 .is_none_or(|dot| !self.is_lost(dot) && !self.replacements.excluded_dots().contains(dot))

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::write_offs::{MAX_REISSUE_HEAD_COUNT, collect_write_offs, create_placeholder};
 use super::invariants::check_subset;
 use super::{CustodyEvent, State, StateImage};
-use crate::{DeviceId, DotSet, Notice, SignedNotice};
+use crate::{BoardId, DeviceId, DotSet, Notice, SignedNotice};
 
 /// Invariant: no notice is withdrawn, and a written-off dot stays empty.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,6 +76,27 @@ impl Notices {
             |notice: &Notice| notice.get_revoked_devices().is_some_and(|range| range.contains(&device));
         self.all.contains_key(&Notice::Revocation { device })
             || self.all.range(lowest..=highest).any(|(notice, _)| is_in_range(notice))
+    }
+
+    /// The earlier and the later board of each [`Notice::DuplicateBoards`].
+    pub fn list_duplicate_boards(&self) -> impl Iterator<Item = [BoardId; 2]> + '_ {
+        let lowest = Notice::DuplicateBoards { earlier: BoardId(0), later: BoardId(0) };
+        self.all.range(lowest..).map_while(|(notice, _)| match *notice {
+            Notice::DuplicateBoards { earlier, later } => Some([earlier, later]),
+            _ => None,
+        })
+    }
+
+    /// Each board without a write that a repeated request has created, with a board of that request which takes its place.
+    pub fn list_unused_duplicates(&self) -> impl Iterator<Item = (BoardId, BoardId)> + '_ {
+        self.list_duplicate_boards().filter_map(|boards @ [earlier, later]| {
+            match boards.map(|board| self.all.contains_key(&Notice::UsedBoard(board))) {
+                [true, true] => None,
+                [true, false] => Some((later, earlier)),
+                // The client has got the later id last.
+                [false, _] => Some((earlier, later)),
+            }
+        })
     }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
