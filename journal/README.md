@@ -23,7 +23,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [assignments](decisions/assignments.md) | An assignment is a property of a crew's board, so it needs no new message. A tablet's follower makes its replica set match, and a sync that brings a change runs a second session. |
 | [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
 | [audit-campaigns](decisions/audit-campaigns.md) | The audit's campaigns and cases |
-| [barriers](decisions/barriers.md) | An archive names concurrent entries once, in an entry without slices. Later commits name only that entry. |
+| [barriers](decisions/barriers.md) | An archive names concurrent entries once, in an entry without slices. Later commits name only that entry. **It was undone,** because a refill then needs each barrier's one other holder. It is in b8de7e53. |
 | [baseline](decisions/baseline.md) | Commit `99d2743`, against which later versions are measured. |
 | [batched-repairs](decisions/batched-repairs.md) | An archive builds each task's repair once and on several threads, applies all in one step, and merges a long upload in parts. |
 | [benchmark-methods](decisions/benchmark-methods.md) | How the benchmarks prepare a season and Yrs |
@@ -75,6 +75,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [holders](decisions/holders.md) | A holder is confirmed only by its own report: by its last own entry, or by an age from a run that the archive's store continues. |
 | [http](decisions/http.md) | Streamed reads, errors, OpenAPI and idle connections. |
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
+| [independent-reading-0.7](decisions/independent-reading-0.7.md) | Three arguments hold, each under a named promise. The others do not cover their cases, which stay open bugs. One case had been overwritten, and is restored. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
 | [landing-0.7-speed](decisions/landing-0.7-speed.md) | The failures of CI and their causes, what the independent tests found, and what was undone. |
@@ -121,7 +122,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
 | [repeated-requests](decisions/repeated-requests.md) | Repeated requests: exclude the duplicate |
 | [replaced-lineages](decisions/replaced-lineages.md) | A lineage continues through a reboot, and a restored directory tells the fleet which lineages it has replaced. |
-| [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. A board's id derives from its request, and each write on it follows its creation. |
+| [request-identity](decisions/request-identity.md) | Entries and alerts carry 110 bits of a `request_id`, for 7.75 more bytes each. Deriving a board's id from its request was withdrawn. |
 | [restart-cost](decisions/restart-cost.md) | A cut named by each device's count, and the floor for restarts. Registers **superseded** by set-tables, memory by writer-table. |
 | [restored-tests](decisions/restored-tests.md) | Each weakened case was run with its original defect put back. Two passed with it, and now fail. One open bug had been hidden. |
 | [restricted-board-marker](decisions/restricted-board-marker.md) | The top 16 bits of a restricted board's counter are fixed. A board without that marker is ordinary, and one with it is withheld until its name or a value has arrived. |
@@ -280,7 +281,7 @@ Each has a file of its own.
 - [The pages of a history misordered concurrent changes](bugs/0.7/history-pages-misorder-changes.md)
 - [A tablet held back more archived transactions than its limit](bugs/0.7/hold-back-exceeds-limit.md)
 - [`holders` says `shown` for a tablet without the grant](bugs/0.7/holders-lists-tablet-without-grant.md)
-- [An edit on a hot board carried a vector](bugs/0.7/hot-board-edit-carries-vector.md)
+- [An edit on a hot board carries a vector](bugs/0.7/hot-board-edit-carries-vector.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
 - [A new bundle was called old, and an export omitted assignments silently](bugs/0.7/import-and-export-messages.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
@@ -292,6 +293,7 @@ Each has a file of its own.
 - [The lineage mistook a return for a restart, and a restart for a move](bugs/0.7/lineage-misjudges-moves.md)
 - [Conflicts, pages and names that depend on other data](bugs/0.7/listings-that-wait-for-other-data.md)
 - [A live session was "caught up" during a backlog](bugs/0.7/live-backlog-is-reported-caught-up.md)
+- [In live sessions each crew mate downloads the same backlog](bugs/0.7/live-crew-mates-download-same-backlog.md)
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
 - [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)

@@ -1,6 +1,6 @@
 # Barriers
 
-> An archive names concurrent entries once, in an entry without slices. Later commits name only that entry.
+> An archive names concurrent entries once, in an entry without slices. Later commits name only that entry. **It was undone,** because a refill then needs each barrier's one other holder. It is in b8de7e53.
 
 ## Problem
 
@@ -35,6 +35,17 @@ entries has heads too, if the requester has over 12 dependencies.
 - About 10 B in the archives' logs for each concurrent head, and as much in the log of the tablet that keeps the second copy.
 - An edit behind a barrier also follows what the archive had on other boards when it wrote that barrier. A device that has the edit's true past only from the authors then waits for an archive's cut. So does
   a refilling archive, for each entry in the barrier's past. Repairs, and catch-ups with over 128 heads, already had both effects.
+
+## Why it was undone
+
+An independent test restored the only archive while the gateway with a barrier's second copy was away. Every user's transaction had survived, but the archive missed the barrier, and held back each edit
+behind it. A write-off then showed those edits without their past. A repair has the same weakness, but only after a conflict. With barriers nearly every edit has it, and the barriers form a chain with a holder for each.
+The old bug costs only bytes.
+
+The sections above describe b8de7e53. Options for a next attempt, none built:
+
+- Each tablet that names a barrier keeps it, and the barriers that it follows. That is 10 B for each head of the fleet on every tablet.
+- An archive names a barrier only once a second archive stores it. A fleet with one archive then keeps the vectors.
 
 ## Left
 

@@ -1,4 +1,4 @@
-# An edit on a hot board carried a vector
+# An edit on a hot board carries a vector
 
 **Found by** the review of 0.6.0, in its tests of limits.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Dependencies are the maximal entries shown, and no entry followed the N draws.
 
-**Fix.** The archive writes [barriers](../../decisions/barriers.md), which also has the cost and what is left.
+**Open.** [Barriers](../../decisions/barriers.md) fixed it and were undone, since a restored archive could then hold back edits for good.
 
-**Tests.** `progress/hot_board_edit_carries_vector`, and `meetings/vectors/barriers.rs` for uplinks, relays, joins and live links. The model test and the campaigns draw thresholds of 1 and 2.
+**Tests.** `progress/hot_board_edit_carries_vector`, an expected failure. A next attempt must also pass `safety/restored_archive_needs_only_authors`.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 
-use crate::{Dot, DotRange, DotSet, EntryRef, WriterId};
+use crate::{DotRange, DotSet, EntryRef, WriterId};
 
 /// A head that only more sweeps over the writers would drop stays, which costs a few bytes.
 const MAX_SWEEP_COUNT: usize = 64;
@@ -98,22 +98,6 @@ impl DependencyGraph {
             self.spans.iter().map(|(index, span)| EdgeList::new(*index, 1, &self.edges[span.clone()]));
         reduce_heads(heads, self.indices.find_positions(heads), lists.collect())
     }
-}
-
-/// The vector `heads` after `reduce` with one of `barriers`, each of which follows those before it. `None` unless that
-/// shortens it. The earliest that leaves at most `max_count` heads adds the least history of other boards to their past.
-pub(crate) fn reduce_by_barrier(
-    heads: &DotSet,
-    barriers: &[Dot],
-    max_count: usize,
-    reduce: impl Fn(&DotSet) -> DotSet,
-) -> Option<DotSet> {
-    let (last, earlier) = barriers.split_last().filter(|_| heads.count_ranges() > max_count)?;
-    let reduce_with = |barrier: &Dot| reduce(&heads.union(&DotSet::from_prefixes([*barrier])));
-    let fewest = Some(reduce_with(last)).filter(|fewest| fewest.count_ranges() < heads.count_ranges())?;
-    let max_count = max_count.max(fewest.count_ranges());
-    let index = earlier.partition_point(|barrier| reduce_with(barrier).count_ranges() > max_count);
-    Some(earlier.get(index).map_or(fewest, reduce_with))
 }
 
 /// Appends the dependencies of `entry` to `edges`.

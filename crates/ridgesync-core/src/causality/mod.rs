@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::heads::{
-    DependencyGraph, Edge, EdgeList, WriterIndices, push_edges, reduce_by_barrier, reduce_heads, select_edges,
+    DependencyGraph, Edge, EdgeList, WriterIndices, push_edges, reduce_heads, select_edges,
 };
 pub(crate) use self::precedence::select_outside_past;
 pub(crate) use self::prefix::select_prefix_by_stamp;

@@ -1,6 +1,7 @@
 //! The largest cut that a device covers, from its log and the cuts that it knows.
 
 use super::State;
+use super::visibility::MAX_BOARD_HEAD_COUNT;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Cut, DotRange, DotSet};
@@ -67,9 +68,12 @@ impl State {
         close_cut(store, &from.join(&reachable.meet(self.archived())), &prefixes.collect())
     }
 
-    /// The vector `heads` without the dots that this device's dependencies follow. A requester that never commits keeps the
-    /// heads of each snapshot, and no recent entry names those.
+    /// The vector `heads` without the dots that this device's dependencies follow, if it is long enough to repay reading
+    /// their entries. A requester that never commits keeps the heads of each snapshot, and no recent entry names those.
     pub fn remove_shown_heads(&self, heads: &DotSet, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
+        if heads.count_ranges() <= MAX_BOARD_HEAD_COUNT {
+            return Ok(heads.clone());
+        }
         let mut shown = Vec::new();
         store.scan_dots(
             &DotSet::from_iter(heads.last_dots()).intersection(self.visible()),

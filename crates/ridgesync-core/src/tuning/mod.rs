@@ -25,9 +25,7 @@ pub struct Tuning {
     pub max_transfer_length: usize,
     /// Steps name the boards that they omit up to this count, so that the receiver covers all others.
     pub max_omitted_board_count: usize,
-    /// Above this count, which is at least 1, an archive replaces dependencies by a barrier: its own, and those of a requester.
-    pub max_dependency_count: usize,
-    /// Up to this count, the heads of a catch-up from a tablet are entries that the requester shows or already follows. Above it, they
+    /// Up to this count, the heads of a catch-up are entries that the requester shows or already follows. Above it, they
     /// can be the sender's own dependencies.
     pub max_exact_head_count: usize,
     /// Up to this many new entries are pushed. More are announced, and the peer asks for those that it lacks.
@@ -86,7 +84,6 @@ impl Default for Tuning {
             min_transfer_gain_bits: 8,
             max_transfer_length: 128 << 20,
             max_omitted_board_count: 256,
-            max_dependency_count: 12,
             max_exact_head_count: 128,
             max_push_count: 64,
             min_summary_writer_count: 512,
@@ -128,7 +125,6 @@ impl Tuning {
             min_transfer_gain_bits: choose(2, [2, 0, default.min_transfer_gain_bits.into()]) as u8,
             max_transfer_length: choose(3, [512, default.max_transfer_length, 4_096]),
             max_omitted_board_count: choose(4, [0, 4, default.max_omitted_board_count]),
-            max_dependency_count: choose(24, [2, default.max_dependency_count, 1]),
             max_exact_head_count: choose(16, [2, 0, default.max_exact_head_count]),
             max_push_count: choose(5, [0, default.max_push_count, 2]),
             min_summary_writer_count: choose(6, [3, 0, default.min_summary_writer_count]),

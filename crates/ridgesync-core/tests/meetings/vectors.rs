@@ -1,7 +1,5 @@
 //! The cost of a tablet's cut in a fleet whose devices have had many writers.
 
-mod barriers;
-
 use rand::Rng;
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::{Store, Table};

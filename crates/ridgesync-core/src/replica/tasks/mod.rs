@@ -5,7 +5,6 @@
 //! progress, except that the restoration of slots has none left.
 
 pub mod backlog;
-pub mod barriers;
 pub mod births;
 pub mod cached_values;
 pub mod closed_boards;
@@ -30,7 +29,6 @@ pub mod visible_cut;
 pub mod write_offs;
 
 use self::backlog::BacklogLimit;
-use self::barriers::write_barrier;
 use self::cached_values::CacheExpiry;
 use self::closed_boards::{apply_board_updates, leave_closed_boards};
 use self::due_slots::repair_slots;
@@ -72,7 +70,6 @@ enum Task {
     EndFullMerge,
     RestoreSlots,
     CheckReleasedMoves,
-    WriteBarrier,
     LeaveKeptBoards,
     LeaveClosedBoards,
     ExpireSlots,
@@ -80,7 +77,7 @@ enum Task {
 }
 
 /// Each call of [`Tasks::advance`] ends with the first task that has work, so a task runs only while those above it have none.
-const ADVANCE_ORDER: [Task; 15] = [
+const ADVANCE_ORDER: [Task; 14] = [
     // Write-offs decide which entries count as empty, so they precede all that shows entries.
     Task::ApplyWriteOffs,
     // A transfer or a snapshot fits only certain cuts, so these three precede the growth of the cut. Joins wait for some of the
@@ -97,8 +94,6 @@ const ADVANCE_ORDER: [Task; 15] = [
     Task::EndFullMerge,
     Task::RestoreSlots,
     Task::CheckReleasedMoves,
-    // A repair makes a barrier unnecessary.
-    Task::WriteBarrier,
     // Leaves and expiry remove what repairs read.
     Task::LeaveKeptBoards,
     Task::LeaveClosedBoards,
@@ -252,7 +247,6 @@ impl Tasks {
             }
             Task::RestoreSlots => self.restoration.run_step(staging, repair, &mut self.move_check, now),
             Task::CheckReleasedMoves => self.move_check.run_step(staging, repair, now),
-            Task::WriteBarrier => write_barrier(staging),
             Task::LeaveKeptBoards => leave_kept_boards(staging, repair),
             Task::LeaveClosedBoards => leave_closed_boards(staging, repair, now),
             Task::ExpireSlots => self.slot_expiry.expire_backlog(staging, now),

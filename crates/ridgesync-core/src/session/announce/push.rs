@@ -20,8 +20,6 @@ pub struct Pushes {
     reader: EntryReader,
     /// The entries that the peer has pushed since the last poll.
     received: DotSet,
-    /// On an archive, the dependencies that its pushes have added on a tablet since the last announcement in their place.
-    pushed_heads: DotSet,
 }
 
 impl Pushes {
@@ -78,8 +76,6 @@ impl Pushes {
         wanted.sort_unstable_by_key(|(entry, _)| (entry.stamp, entry.dot));
         // The archive behind a link on standby asks for what it has not got from the other archive.
         let is_pushing = !peer.is_unsubscribed && !inputs.is_standby() && wanted.len() <= max_count;
-        let is_pushing = is_pushing
-            && (!state.role().is_archive() || config.is_peer_archive || self.admit_heads(&wanted, inputs));
         let mut pushed: Vec<Entry> = Vec::new();
         let mut free_bytes = serve.scheduler.count_free_push_bytes(&channel.link);
         for (entry, entry_urgency) in wanted {
@@ -111,21 +107,6 @@ impl Pushes {
         }
         serve.scheduler.record_pushes(channel.get_output_offset() - start_offset, channel);
         Ok(urgency)
-    }
-
-    /// Whether pushes of `entries` keep `pushed_heads` within `Tuning::max_dependency_count`. If not, the response to their
-    /// announcement replaces the peer's dependencies by a barrier.
-    fn admit_heads(&mut self, entries: &[(Entry, Urgency)], inputs: &Inputs<'_>) -> bool {
-        for (entry, _) in entries.iter().filter(|(_, urgency)| *urgency == Urgency::Boards) {
-            let past = DotSet::from_prefixes(entry.as_ref().dependencies());
-            let heads = self.pushed_heads.filter_ranges(|head| !past.contains(head.last_dot()));
-            self.pushed_heads = heads.union(&DotSet::from_prefixes([entry.dot]));
-        }
-        let is_admitted = self.pushed_heads.count_ranges() <= inputs.get_tuning().max_dependency_count;
-        if !is_admitted {
-            self.pushed_heads = DotSet::new();
-        }
-        is_admitted
     }
 
     pub fn receive_push(&mut self, frame: &Frame, channel: &mut Channel) -> Result<(), DecodeError> {

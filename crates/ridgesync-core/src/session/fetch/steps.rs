@@ -91,13 +91,12 @@ impl StepReceiver {
         }
         let mut summary = None;
         if let Some((heads, stamp)) = step.heads {
-            let heads = decode_heads(&heads, &cut)?;
-            let dominated = if heads.is_empty() {
+            let dominated = if self.delivered.is_empty() {
                 DotSet::new()
             } else {
                 self.delivered_on_scope.union(&self.dependencies)
             };
-            summary = Some(HeadSummary { dominated, heads, stamp });
+            summary = Some(HeadSummary { dominated, heads: decode_heads(&heads, &cut)?, stamp });
         }
         let base = std::mem::replace(&mut self.previous_cut, cut.clone());
         // Otherwise every added entry is whole, and a walk reaches the cut.

@@ -4,7 +4,6 @@ mod backlog;
 mod catch_up;
 mod couriers;
 mod entries;
-mod heads;
 mod memory;
 mod plan;
 mod queue_rank;

@@ -1,10 +1,10 @@
 //! Plans the response to `CatchUp`: the largest cut that this device covers, and the entries up to it.
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 
 use super::backlog::Backlog;
 use super::repair_wait::{CutLimit, collect_unarchived_dots};
-use super::repairs::{claim_leading_repairs, select_leading_barriers};
+use super::repairs::claim_leading_repairs;
 use crate::causality::Walker;
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::has_untranslated_operation;
@@ -16,7 +16,7 @@ use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
 use crate::state::{ArchiveTime, State};
 use crate::store::StoreError;
 use crate::types::board_set::BoardFilter;
-use crate::{BoardId, BoardSet, Cut, Dot, DotSet, Entry, ProtocolPath};
+use crate::{BoardId, BoardSet, Cut, Dot, DotSet, Entry, ProtocolPath, Stamp, WriterId};
 
 /// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
@@ -60,7 +60,7 @@ pub struct Selection {
     pub entries: Vec<Entry>,
     pub unsent: Vec<Entry>,
     /// The whole entries without a slice on this device's active boards.
-    pub relayed_dots: Vec<Dot>,
+    relayed_dots: Vec<Dot>,
     pub history: History,
     /// The dots of which `history` has every stored entry, on the scope or not.
     pub complete_dots: DotSet,
@@ -223,9 +223,6 @@ impl<'a> Plan<'a> {
             let sets = (&candidates, &**state.archived());
             required =
                 required.union(&hub.lock_unarchived_index().select_dots(store, sets, &self.request.scope)?);
-            if state.role().is_archive() {
-                required = required.union(&select_leading_barriers(&self.inputs)?);
-            }
         }
         Ok(state.select_needed_cut(store, &base, &reachable, &required)?.to_dots())
     }
@@ -330,6 +327,42 @@ impl<'a> Plan<'a> {
         (boards.len() <= max_count).then(|| boards.into_iter().collect())
     }
 
+    /// Heads of `cut` that follow the entries of `selection` and the requester's dependencies, with at least their
+    /// latest stamp.
+    pub fn find_heads(&self, selection: &Selection, cut: &DotSet) -> (DotSet, Stamp) {
+        let state = self.inputs.state;
+        // This set is mostly empty, so a search in it is faster than one in `cut`.
+        let excluded = self.target.difference(cut);
+        let headers = || selection.headers.iter().filter(|header| !excluded.contains(header.dot));
+        let delivered = collect_prefixes(headers().map(|header| header.dot));
+        let candidates = if delivered.is_empty() { delivered } else { delivered.union(&self.dependencies) };
+        let (heads, stamp) = state.remote().summarize_heads(candidates, cut);
+        let heads = selection.history.reduce_heads(&heads);
+        let stamp = headers().fold(stamp, |latest, header| latest.max(header.get_stamp()));
+        if heads.count_ranges() <= self.inputs.get_tuning().max_exact_head_count
+            || !self.scope.is_subset(state.active())
+        {
+            return (heads, stamp);
+        }
+        // Trimmed entries have no dependencies to reduce by, but this device's own follow all that it shows.
+        // After a failed read the requester keeps its heads, which costs only bytes.
+        let unshown = state.remove_shown_heads(&self.dependencies, self.inputs.store);
+        let own_heads =
+            state.visibility().dependencies().union(unshown.as_ref().unwrap_or(&self.dependencies));
+        // An entry can be visible without being shown: as the head of an open join, or on a former gateway.
+        let relayed = selection.relayed_dots.iter().copied().filter(|dot| !excluded.contains(*dot));
+        let own_heads = own_heads.union(&collect_prefixes(relayed));
+        // They also follow this device's other boards, so the requester's next commit would wait for those.
+        if heads.count_ranges() > own_heads.count_ranges()
+            && state.has_exact_boards(state.active())
+            && own_heads.is_subset(cut)
+            && cut.is_subset(&state.visible().union(&self.base))
+        {
+            return (own_heads, stamp.max(state.counters().latest_stamp()));
+        }
+        (heads, stamp)
+    }
+
     /// The latest time at which an archive had nothing outside `cut`.
     pub fn find_archive_time(&self, cut: &DotSet) -> Result<Option<ArchiveTime>, StoreError> {
         let Inputs { state, store, now, .. } = self.inputs;
@@ -416,6 +449,16 @@ impl<'a> Plan<'a> {
         })?;
         Ok(history)
     }
+}
+
+/// The smallest vector that has `dots`, which are many more than their writers.
+fn collect_prefixes(dots: impl Iterator<Item = Dot>) -> DotSet {
+    let mut lengths = HashMap::<WriterId, u32>::default();
+    for dot in dots {
+        let length = lengths.entry(dot.writer).or_default();
+        *length = dot.sequence.max(*length);
+    }
+    DotSet::from_prefixes(lengths.into_iter().map(|(writer, length)| Dot::new(writer, length)))
 }
 
 /// The classes of `scope` on which this device is ahead of the receiver, each with the dots beyond `known`.

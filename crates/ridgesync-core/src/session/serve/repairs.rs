@@ -41,23 +41,6 @@ pub fn claim_leading_repairs(inputs: &Inputs<'_>, peer_stored: &DotSet) -> Resul
     Ok(share)
 }
 
-/// The barriers that precede an archive's other unarchived entries. Each response on a tablet's boards has them, so a tablet
-/// that has caught up after a barrier never waits for it.
-pub fn select_leading_barriers(inputs: &Inputs<'_>) -> Result<DotSet, StoreError> {
-    let mut barriers = Vec::new();
-    for dot in list_unarchived_entries(inputs.state) {
-        let mut is_barrier = false;
-        inputs
-            .store
-            .scan_entries(&[dot.into()], &mut |entry| is_barrier = entry.slices().next().is_none())?;
-        if !is_barrier {
-            break;
-        }
-        barriers.push(dot);
-    }
-    limit_share(inputs.store, barriers.into_iter())
-}
-
 /// The first of `candidates` that no session is handing over, or has been for too long.
 pub fn claim_share(inputs: &Inputs<'_>, candidates: impl Iterator<Item = Dot>) -> Result<DotSet, StoreError> {
     let (mut claims, now_ms) = (inputs.hub.lock_repair_claims(), inputs.now.monotonic_ms);

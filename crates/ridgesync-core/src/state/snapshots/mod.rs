@@ -12,14 +12,12 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::needs::SnapshotNeeds;
 use self::view_cache::ViewCache;
+use super::visibility::MAX_BOARD_HEAD_COUNT;
 use super::{BoardSource, Defect, State, StateImage};
 use crate::items::{BoardState, ItemKey};
 use crate::types::released_format::read_added_field;
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
-
-/// Up to this count, a joiner's next commit depends on the heads of its snapshots.
-const MAX_JOINED_HEAD_COUNT: usize = 12;
 
 /// The cut at which a holder took one or more snapshots.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,7 +36,7 @@ impl SnapshotCut {
     /// dot for nearly every run of their boards' authors.
     pub(crate) fn has_fewer_dependencies(&self, heads: &DotSet) -> bool {
         !self.dependencies.is_empty()
-            && heads.count_ranges() > MAX_JOINED_HEAD_COUNT.max(2 * self.dependencies.count_ranges())
+            && heads.count_ranges() > MAX_BOARD_HEAD_COUNT.max(2 * self.dependencies.count_ranges())
     }
 
     pub(crate) fn compute_id(&self) -> u64 {

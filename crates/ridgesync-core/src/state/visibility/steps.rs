@@ -4,7 +4,7 @@ use std::mem::take;
 
 use super::slice_batch::SliceBatch;
 use super::{MAX_BOARD_HEAD_COUNT, PreparedBoards};
-use crate::causality::{DependencyGraph, close_cut, reduce_by_barrier};
+use crate::causality::{DependencyGraph, close_cut};
 use crate::items::BoardState;
 use crate::state::{State, StateTransfer};
 use crate::store::{StoreError, StoreReader};
@@ -23,8 +23,6 @@ pub(crate) struct LoadedStep {
     forwarded: DotSet,
     /// Own entries that have no slice on the active boards.
     own_entries: Vec<(Stamp, Dot)>,
-    /// The whole entries without slices, in stamp order.
-    barriers: Vec<(Stamp, Dot)>,
     prepared: PreparedBoards,
     /// On an archive, the boards that these entries add to [`ForeignWrites`](crate::state::ForeignWrites).
     foreign_boards: BoardSet,
@@ -74,12 +72,8 @@ impl State {
         };
         let inputs = self.collect_step_inputs(added);
         let exclusion = self.create_exclusion(&inputs.excluded);
-        let mut barriers = Vec::new();
         store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
-            if entry.dependencies().next().is_some() && entry.slices().next().is_none() {
-                barriers.push((entry.stamp, entry.dot));
-            }
             if self.role.is_archive() {
                 foreign_boards.extend(self.remote.foreign_writes().list_new_boards(entry));
             }
@@ -99,7 +93,6 @@ impl State {
             }
         })?;
         batch.sort();
-        barriers.sort_unstable();
         let mut forwarded = DotSet::from_prefixes(forwarded);
         if !forwarded.is_empty() {
             // After a recovery, an own entry need not follow all earlier ones.
@@ -114,7 +107,6 @@ impl State {
             custody_bytes,
             forwarded,
             own_entries,
-            barriers,
             prepared: PreparedBoards::default(),
             foreign_boards: foreign_boards.into_iter().collect(),
         })
@@ -191,7 +183,6 @@ impl State {
             custody_bytes,
             forwarded,
             own_entries,
-            barriers,
             prepared,
             ..
         } = step;
@@ -211,14 +202,12 @@ impl State {
             self.add_dependencies(&own_entries, &DotSet::new(), &graph);
         }
         if boards.is_empty() {
-            self.shorten_dependencies(&barriers, &graph);
             return None;
         }
         let unseen = boards.iter().copied().collect::<BoardSet>().difference(self.active());
         let change = if unseen.is_empty() { Change::default() } else { self.activate_boards(&unseen) };
         self.apply_batch(&batch, &boards, &prepared);
         self.add_dependencies(&batch.entries, &DotSet::new(), &graph);
-        self.shorten_dependencies(&barriers, &graph);
         self.shorten_board_heads(&boards);
         self.mark_foreign_written(batch.list_foreign_written_boards());
         batch.remove_entries_within(self.hidden());
@@ -249,23 +238,6 @@ impl State {
             self.visibility.boards.insert(board, slots);
             self.visibility.board_heads.insert(board, heads);
             self.persistence.mark_unsaved(board);
-        }
-    }
-
-    /// Replaces many dependencies by one of the `barriers` of a step, or by the heads of a summary that the step has reached.
-    fn shorten_dependencies(&mut self, barriers: &[(Stamp, Dot)], graph: &DependencyGraph) {
-        let max_count = self.settings.tuning.max_dependency_count;
-        if self.role.is_archive() || self.visibility.dependencies.count_ranges() <= max_count {
-            return;
-        }
-        self.add_dependencies(&[], &DotSet::new(), &DependencyGraph::default());
-        let dots = Vec::from_iter(barriers.iter().map(|(_, dot)| *dot));
-        let reduced = reduce_by_barrier(&self.visibility.dependencies, &dots, max_count, |heads| {
-            graph.reduce_heads(heads)
-        });
-        if let Some((reduced, (stamp, _))) = reduced.zip(barriers.last()) {
-            self.visibility.dependencies = reduced;
-            self.observe_stamp(*stamp);
         }
     }
 
