@@ -54,7 +54,7 @@ Both pass on deee3629. Release 0.6.0 passes the second, so that one is a regress
 
 ## Changed tests
 
-All changes of existing tests from deee3629 to b39caee3 were read. No Rust test was run.
+All changes of existing tests from deee3629 to 07be8068 were read. No Rust test was run.
 
 | test | weaker how | now |
 |---|---|---|
@@ -71,7 +71,6 @@ These have another workload, and are as strict:
 | `notices_longer_than_a_window_resume_after_restarts` | Its requests also write the tablet's board, and the seed of its item ids is the clock's start instead of 1. The former workload is in `postponed_notices_longer_than_a_window_resume_after_restarts`, with the same windows. |
 | `expired_history_needs_second_round_trip` | Its seed is now `relay_keeps_history_past_retention`. |
 | `damaged_run_keeps_task_pending`, `joined_board_on_damaged_full_disk`, `late_edit_replaces_substitute_of_tablet` | One more field, draws until a refusal, and two more scenarios |
-| `created_boards.rs` | The tests of hidden duplicate boards went with that mechanism. Their successors require one board with all writes. |
 | Two tests of replies in `bundles.rs` | They count the entries of the addressed reply instead of any export. |
 | `an_untranslated_edit_of_two_merged_tasks_shows_on_the_task_that_translation_chooses` | Its upgraded author's edit has a dot, as a replica's has. An edit without one now makes the id pending. |
 | `random_histories.rs` | Its expected fields omit the engine's own markers, which no item shows. |
