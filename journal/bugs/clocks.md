@@ -263,7 +263,7 @@ Two such edits still tie within one step, since [a second has too few stamps](cl
 
 ## skewed-clock-keeps-crew-stale
 
-**Open: a crew with fast clocks stays stale behind small relays.**
+**A crew with fast clocks stayed stale behind small relays.** The [fallback](0.7/blocked-tablets-wait-without-end.md) of 0.7.0 has fixed it.
 
 **Found by** an independent model tester of the fixes of sessions.
 

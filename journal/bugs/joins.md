@@ -20,7 +20,7 @@ Devices kept one snapshot per board and ranked them, whereas a tablet needs a ma
 
 ## blocked-join-fills-small-gateway
 
-**Open: the board of a blocked join fills a small gateway.**
+**Open: the board of a blocked join fills a small gateway.** The [fallback](0.7/blocked-tablets-wait-without-end.md) of 0.7.0 has made it a delay.
 
 **Found by** an independent model tester of the fixes of sessions.
 
@@ -351,7 +351,7 @@ With news of an archive nothing changes: later snapshots are then on their way, 
 
 ## later-snapshot-in-relay-blocks-holder
 
-**Open: a later snapshot in a relay keeps a partitioned tablet stale.**
+**A later snapshot in a relay kept a partitioned tablet stale.** The [fallback](0.7/blocked-tablets-wait-without-end.md) of 0.7.0 has fixed it.
 
 **Found by** an independent model tester of the fixes of sessions.
 

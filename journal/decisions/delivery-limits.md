@@ -2,7 +2,7 @@
 
 > Three open stalls cannot be fixed without breaking another promise, and are now stated limits. The argument for a fourth does not cover its test.
 
-Each argument was checked again, also against [bundles in files](../../docs/internals/bundles.md) and the planned [fallback](fallback.md), in which a blocked device publishes a
+Each argument was checked again, also against [bundles in files](../../docs/internals/bundles.md) and the [fallback](fallback.md), in which a blocked device publishes a
 request and relays carry one source's bundle. All three compare two histories that a device cannot distinguish. None follows from the five promises alone, so each names the
 further promise that it needs.
 
@@ -41,7 +41,7 @@ with the only copy, a holder of both boards must show the reply (B2) and must no
 
 So the large entry must reach the tablet or an archive first. A bundle has the unarchived past whole for the same reason.
 
-**Not proved:** that the entry cannot pass a relay with less room than its size. The fallback could carry it in pieces, over several round trips. Today the condition on capacity excludes such a relay.
+**Not proved:** that the entry cannot pass a relay with less room than its size. The fallback now carries it in pieces, over several round trips (`large_past_passes_small_relay`).
 The earlier remark that the tablet cannot know the entry's boards is not needed, and a relay could tell it.
 
 **Test.** `edit_arrives_with_unarchived_past` shows what holds. An independent check rejected the argument as an impossibility, since it does not exclude pieces. So

@@ -51,8 +51,10 @@ Round trips until the crew of `blocked_join_fills_small_gateway` is current. Its
 | Parts get seven eighths beside prefetched snapshots. With two or three rounds, and with or without counting staged bytes as progress | 15 to 18 |
 | A tablet that has twice seen news without entries waits one round. | 15 to 20 |
 | A relay reserves the room for the rest of a bundle. | 16 to 20 |
+| Parts precede prefetched snapshots entirely. Not kept. | 16 to 20 |
 
 **Wrong guess.** I took the trigger for the delay. A trace showed that the gateway fetched snapshots into the room that the next parts then claimed, and that parts kept out the few bytes of history, so a served tablet became stale again.
+The last two rows were meant to end both, and gained nothing measurable: the gateway still brings about 15 kB in a round trip. I did not find what takes the rest of its window.
 
 ## Open
 

@@ -30,7 +30,7 @@ A join request is at least two bytes longer, and a request for snapshots one. A 
 
 ## What stays open
 
-No code was tried for these.
+No code was tried for these in 0.6.0. The [fallback](fallback.md) has since ended the stalls of the first two rows.
 
 | case | why |
 |---|---|

@@ -1,5 +1,5 @@
 """Expected: an edit does not wait for a transaction on a board that the tablet does not store (B10, B12).
-Open: until that transaction is archived, the tablet needs it whole, and the relay has no room for it.
+Open: until that transaction is archived, the tablet needs it whole, and its parts pass the relay only later.
 """
 
 from support.case import IS_CONTROL, check_condition
