@@ -201,11 +201,7 @@ fn count_round(staging: &mut Staging<impl Store>, round_start: RoundStart) -> Re
         }
         None => FallbackWait { blockage: awaited, round_start, round_count: 0, staged_bytes },
     };
-    // The rounds in which relays have brought no history count too.
-    let max_count = state.settings().tuning.max_stalled_round_count;
-    let has_waited = blockage.is_stale && state.freshness().lag().has_repeated_news();
-    if wait.round_count < (if has_waited { max_count.min(1) } else { max_count }) || own.version.ack.is_some()
-    {
+    if wait.round_count < state.settings().tuning.max_stalled_round_count || own.version.ack.is_some() {
         return record_event(staging, FallbackEvent::WaitSet(Some(wait)));
     }
     let need = Some(Arc::new(describe_need(blockage, false, own.version.attempt, state)));

@@ -18,11 +18,16 @@ use super::serve::Serve;
 use super::streams::{ACTIVE, CREW_BOARDS, NEIGHBORHOOD, REFILL};
 use super::wire::Message;
 use super::work::{PendingWork, Work};
-use crate::state::{BundleId, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion, FlowPart};
+use crate::state::{
+    BundleId, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion, FlowPart, MAX_LAG_S, State,
+};
 use crate::{DecodeError, DeviceId};
 
 /// Statements take about this many bytes before this side's boards are current.
 const MAX_LEADING_LENGTH: usize = 2 << 10;
+
+/// With less room for snapshots, a relay's uplink carries bundles at once.
+const MIN_PREFETCH_BYTES: u64 = 16 << 20;
 
 /// Beyond this many, a session forgets the statuses of the requests that its device has dropped.
 const MAX_REMEMBERED_COUNT: usize = 4_096;
@@ -130,14 +135,21 @@ impl FallbackExchange {
         for (&requester, request) in requests {
             let (is_own, peer_status) = (requester == state.device(), self.received.get(&requester));
             let is_offered = request.need.is_some() && is_forwarded(requester, inputs, channel);
+            // A source also asks whether its bundle is still needed, since a closing is only stated in reply.
+            let is_source =
+                fallback.flows().get(&requester).is_some_and(|flow| flow.bundle.source == state.device());
             if !is_offered
+                && !is_source
                 && !peer_status.is_some_and(|status| status.is_open)
                 && !self.sent.contains_key(&requester)
             {
                 continue;
             }
             let takes_bytes = !channel.lifecycle.is_serving_only()
-                && (is_own || (inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link)));
+                && (is_own
+                    || (inputs.is_relaying()
+                        && !crew.is_relay_delegated(inputs, &channel.link)
+                        && !(channel.link.is_uplink() && prefers_prefetching(request, state))));
             let status = FlowStatus {
                 version: request.version,
                 is_open: request.need.is_some(),
@@ -165,7 +177,11 @@ impl FallbackExchange {
                 } else {
                     request.get_remaining_s(inputs.now.wall_s)
                 },
-                need: request.need.as_deref().filter(|_| !is_known).cloned(),
+                need: request
+                    .need
+                    .as_deref()
+                    .filter(|_| !is_known && (is_offered || peer_status.is_some()))
+                    .cloned(),
             };
             let start_length = channel.output.len();
             self.send_message(FallbackMessage::Statement(Box::new(statement)), channel);
@@ -262,7 +278,8 @@ impl FallbackExchange {
         let request = FallbackRequest {
             version: status.version,
             need: self.new_needs.get(&key).or(known_need).filter(|_| status.is_open).cloned(),
-            hop_count: hop_count.saturating_add(1),
+            // An archive is the end of every path, so it keeps the latest requests.
+            hop_count: if inputs.state.role().is_archive() { 0 } else { hop_count.saturating_add(1) },
             updated_s: inputs.now.wall_s,
             lifetime_s,
         };
@@ -347,6 +364,15 @@ impl FallbackExchange {
         self.sent_count = self.sent_count.wrapping_add(1);
         channel.send(Message::Fallback(message));
     }
+}
+
+/// Whether an uplink leaves `request` to the prefetched snapshots, of which one download serves a whole crew. That ends once the
+/// request has timed out, and on a gateway, which can then answer it itself, once it has twice.
+fn prefers_prefetching(request: &FallbackRequest, state: &State) -> bool {
+    let max_lifetime_s = if state.role().is_gateway() { 2 * MAX_LAG_S } else { MAX_LAG_S };
+    request.need.as_ref().is_some_and(|need| need.blockage.is_stale || !need.blockage.joining.is_empty())
+        && request.lifetime_s <= max_lifetime_s
+        && state.budget().get_max_cached_bytes() >= MIN_PREFETCH_BYTES
 }
 
 /// Whether this side states the open request of `requester` unasked. An archive only answers, and needs no request from a tablet

@@ -45,11 +45,6 @@ impl Lag {
         self.archive_hop_count > MAX_DIRECT_HOP_COUNT
     }
 
-    /// Whether relays have repeatedly brought news since a meeting left this device behind, and not the entries.
-    pub fn has_repeated_news(&self) -> bool {
-        self.open.is_some_and(|open| open.news_count >= MAX_NEWS_COUNT)
-    }
-
     /// Whether the last meeting has left this device behind the archived cut.
     pub fn is_open(&self) -> bool {
         self.open.is_some()
@@ -106,7 +101,8 @@ impl State {
         lag.needs_history = is_unknown
             || (earlier.is_some() && lag.needs_history)
             || (has_distant_news && (earlier.is_some() || has_returned));
-        let is_overdue = lag.has_repeated_news() || wall_s.saturating_sub(open.since_s) >= MAX_LAG_S;
+        let is_overdue =
+            open.news_count >= MAX_NEWS_COUNT || wall_s.saturating_sub(open.since_s) >= MAX_LAG_S;
         if is_overdue && !self.needs_rebase() {
             self.replacements.mark_stale(self.custody.archived());
         }

@@ -90,9 +90,9 @@ impl FallbackRequest {
         self.lifetime_s.saturating_sub(self.updated_s.abs_diff(wall_s))
     }
 
-    /// The highest rank is evicted first: closed requests, then the farthest.
-    fn get_rank(&self) -> (bool, u8) {
-        (self.need.is_none(), self.hop_count)
+    /// The highest rank is evicted first: closed requests, then the farthest, then the least recently updated.
+    fn get_rank(&self) -> impl Ord + use<> {
+        (self.need.is_none(), self.hop_count, std::cmp::Reverse(self.updated_s))
     }
 }
 
