@@ -133,17 +133,15 @@ fn review_own_request(staging: &mut Staging<impl Store>, wall_s: u64) -> Result<
         return begin_attempt(staging, FallbackRequest { need: None, ..own }, wall_s);
     }
     let has_timed_out = own.get_remaining_s(wall_s) == 0;
-    let has_other_boards =
-        !need.active.is_empty() && !state.active().is_subset(&need.active.union(&need.blockage.joining));
-    if has_rebased.is_none() && !has_timed_out && !has_other_boards {
+    // A new board does not end the attempt: the bundle can fit without it.
+    if has_rebased.is_none() && !has_timed_out {
         return Ok(());
     }
+    let has_other_boards = !state.active().is_subset(&need.active);
     let mut excluded = need.excluded.clone();
     match source {
-        // The same source may give the joining boards together with the active ones.
-        Some(_)
-            if has_other_boards
-                || (has_rebased.is_some() && need.active.is_empty() && !state.active().is_empty()) => {}
+        // The same source may also have the active boards that its bundle lacked.
+        Some(_) if has_rebased.is_some() && has_other_boards => {}
         Some(source) => excluded.insert(0, source),
         None if has_timed_out => excluded.clear(),
         None => {}
