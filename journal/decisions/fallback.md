@@ -41,20 +41,20 @@ The simulation of [60 tablets over 8 days](relayed-requests.md#bytes), without a
 | Before | 181.67 MB | 420.65 kB | 2.50 s, 1.17 kB |
 | With the fallback | 182.45 MB | 423.22 kB | 2.50 s, 1.17 kB |
 
-A fleet of full size, and one with many stale tablets, were not measured.
+That was before uplinks [preferred prefetching](../bugs/0.7/fallback-repeats-downloads.md). A fleet of full size, and one with many stale tablets, were not measured.
 
-Round trips until the crew of `blocked_join_fills_small_gateway` is current. Its three bundles have about 130 kB, and a window of its uplink has 22 kB.
+Round trips until the crew of `blocked_join_fills_small_gateway` is current. A window of its uplink has 22 kB.
 
 | rules | round trips |
 |---|--:|
 | A request after three rounds. Parts get half of the link. | 23 |
 | Parts get seven eighths beside prefetched snapshots. With two or three rounds, and with or without counting staged bytes as progress | 15 to 18 |
-| A tablet that has twice seen news without entries waits one round. | 15 to 20 |
-| A relay reserves the room for the rest of a bundle. | 16 to 20 |
+| A tablet that has twice seen news without entries waits one round. Removed again after the last row, since it gained nothing. | 15 to 20 |
+| A relay reserves the room for the rest of a bundle. | 16 to 30 |
 | Parts precede prefetched snapshots entirely. Not kept. | 16 to 20 |
 
 **Wrong guess.** I took the trigger for the delay. A trace showed that the gateway fetched snapshots into the room that the next parts then claimed, and that parts kept out the few bytes of history, so a served tablet became stale again.
-The last two rows were meant to end both, and gained nothing measurable: the gateway still brings about 15 kB in a round trip. I did not find what takes the rest of its window.
+The last two rows were meant to end both, and gained nothing measurable. A trace of the messages then showed why: two relays are stale too, so five bundles of 186 kB share the window, where I had counted three of 130 kB.
 
 ## Open
 
