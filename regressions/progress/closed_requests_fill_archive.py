@@ -1,6 +1,6 @@
 """Expected: an archive answers a blocked tablet although it has answered others, whose requests have closed since.
-Before 0.7.0: no closing reaches an archive in a later session: it states no request unasked, and its peer states a closing
-only in reply. The finished bundles so fill its 64 MiB for four days. In the control the first crew is never blocked.
+Before the fix: no closing reached an archive in a later session, since it stated no request unasked. The finished
+bundles so filled its 64 MiB for four days. In the control the first crew is never blocked.
 """
 
 from support.case import IS_CONTROL, check_condition

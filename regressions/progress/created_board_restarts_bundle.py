@@ -1,5 +1,5 @@
 """Expected: a stale tablet behind two small relays gets its board, although its user creates a board each day (B2).
-Before 0.7.0: each new active board begins a new attempt, which discards the bytes of the bundle that have arrived.
+Before the fix: each new active board began a new attempt, which discarded the bytes of the bundle that had arrived.
 In the control the user creates all boards on the first day.
 """
 

@@ -1,6 +1,6 @@
 """Expected: a crew that joins one board behind a gateway downloads it about once over the metered link.
-Before 0.7.0: each tablet opens a fallback request after three windows. The archive then sends one bundle for each tablet,
-and those take 7/8 of the link from the gateway's own join. In the control the windows are 10 s apart, so no round ends.
+Before the fix: each tablet got a bundle of its own, and those took 7/8 of the link from the gateway's own join.
+In the control the windows are 10 s apart, so no round ends.
 """
 
 from support.case import IS_CONTROL, check_condition
