@@ -32,6 +32,9 @@ pub fn plan_answer(need: &FallbackNeed, inputs: &Inputs<'_>) -> Option<AnswerPla
             && inputs.view.select_exportable_boards(&need.active) == need.active
         {
             boards = boards.union(&need.active);
+        } else if blockage.is_stale {
+            // Later snapshots of the joining boards alone do not fit, and would keep the other sources from answering.
+            boards = BoardSet::default();
         }
     }
     let mut dots = DotSet::from_iter(blockage.dependencies.iter().copied()).intersection(state.whole());
