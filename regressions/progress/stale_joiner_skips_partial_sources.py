@@ -1,6 +1,5 @@
-"""Expected: a stale tablet that joins a board gets the archive's bundle, although many holders of only that board are nearer (B2).
-Before the fix: each holder answers with the joining board alone, which cannot fit. The request excludes only 16 sources,
-so with 17 holders one always answers before the archive. The control has two holders.
+"""Expected: a stale joiner gets the archive's bundle, although many holders of only the joined board are nearer (B2).
+Before the fix: each holder answered with that board alone, and only 16 were excluded. The control has two holders.
 """
 
 import time
