@@ -1,5 +1,5 @@
 """Expected: a stale crew becomes current through a gateway with room for one board at a time (B2, R10, G13).
-Open: the gateway's prefetching stalls, and the bundles that replace it take more than these 15 round trips.
+Open: the gateway's prefetching stalls, and the bundles that replace it mostly take more than these 15 round trips.
 """
 
 from support.stale_crews import check_stale_crew

@@ -20,7 +20,7 @@
 of entropy, and two trips carry at most 40 kB. So a format could pass only if the author filled the whole relay with pieces before any tablet had asked. That is no proof, and the case stays an expected failure.
 It is now a delay: with daily round trips the edit arrives in the eighth.
 
-**`blocked_join_fills_small_gateway`** allows 15 round trips, and the crew [takes more](../../decisions/fallback.md#measurements).
+**`blocked_join_fills_small_gateway`** allows 15 round trips, and the crew [takes about that or more](../../decisions/fallback.md#measurements): 15 to 19 in seven runs of the final rules.
 
 **`join_overtaken_by_catch_ups`.** [Its proof](../../decisions/delivery-limits.md#a-join-that-another-path-overtakes) holds for the fallback too: each bundle that the courier carries predates the transaction
 that the joiner has just shown. Only a leader that downloads another board despite `"relay":false`, or a joiner that withholds its crew's edits, could pass.
