@@ -341,6 +341,7 @@ Each has a file of its own.
 - [A search missed an attachment's name](bugs/0.7/search-omits-shown-attachment-name.md)
 - [A tablet kept a board whose reopening and second closing arrived together](bugs/0.7/second-closing-in-one-meeting-keeps-board.md)
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
+- [An upload named a slot by its hash although only a raw entry had created it](bugs/0.7/slot-hash-follows-raw-entry.md)
 - [Slow uploads made tablets redial again and again](bugs/0.7/slow-upload-causes-redials.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)

@@ -245,10 +245,11 @@ impl AssignmentFollower {
         }
         let view = self.get_view();
         // An earlier request can have ended the following without a leave.
-        let shown =
-            Followed::from_iter(unfollow.iter().filter(|board| !ended.contains_key(board)).filter_map(
+        let shown = Followed::from_iter(
+            unfollow.iter().filter(|board| !view.is_archive() && !ended.contains_key(board)).filter_map(
                 |&board| Some((board, view.get_board(board).ok()?.list_assigned_boards().iter().collect())),
-            ));
+            ),
+        );
         let dropped = list_boards(&ended).chain(list_boards(&shown)).filter(|_| leave).collect();
         let plan = Plan::new(&view, &followed, &dropped);
         // The file lists a board before it is joined, and until it is left. So no crash makes the tablet keep one.

@@ -116,6 +116,9 @@ impl EntryModel {
         let stamp = self.stamps.code(coder, entry.stamp, is_same_writer);
         coder.set_column(Column::Framing);
         if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry)) {
+            if let Some(hashes) = self.targets.hashes.as_mut().filter(|_| C::IS_ENCODER) {
+                hashes.record_raw_entry(entry);
+            }
             coder.code_raw_bytes(entry.body, output)?;
             return Ok((dot, stamp));
         }

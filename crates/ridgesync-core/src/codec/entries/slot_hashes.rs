@@ -9,8 +9,8 @@ use crate::codec::entropy::numbers::{BitModel, NumberModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::id_patterns::extract_pattern;
 use crate::codec::shared::dictionary::hash_key;
-use crate::items::{BoardMap, ItemKey, Slot, is_generated_id};
-use crate::{BoardId, DecodeError};
+use crate::items::{BoardMap, ItemKey, Slot, is_generated_id, parse_slice};
+use crate::{BoardId, DecodeError, EntryRef};
 
 /// A hash has this many bits more than the board's number of slots. So at most one in 2^19 is ambiguous, which costs a
 /// round trip and the rest of the stream.
@@ -32,6 +32,8 @@ pub struct SlotHashModel {
     slots: HashMap<BoardId, Vec<(u64, Slot)>>,
     /// Only an encoder fills it: the hashes of the ids' patterns so far. Numbered ids, except generated ones, are shorter than hashes.
     patterns: HashSet<u64>,
+    /// Only an encoder fills it: the hashes of the keys in raw entries. The receiver may have those slots only from such an entry.
+    raw_keys: HashSet<u64>,
     hash_count: u64,
     is_hashed: BitModel,
     count_widths: NumberModel,
@@ -39,8 +41,14 @@ pub struct SlotHashModel {
 
 impl SlotHashModel {
     pub fn new(boards: BoardMap) -> Self {
-        let (slots, patterns, hash_count, is_hashed, count_widths) = Default::default();
-        Self { boards, slots, patterns, hash_count, is_hashed, count_widths }
+        let (slots, patterns, raw_keys, hash_count, is_hashed, count_widths) = Default::default();
+        Self { boards, slots, patterns, raw_keys, hash_count, is_hashed, count_widths }
+    }
+
+    /// Records an `entry` that the encoder sends without a model, and whose slots therefore get no rank.
+    pub fn record_raw_entry(&mut self, entry: EntryRef<'_>) {
+        let operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
+        self.raw_keys.extend(operations.map(|operation| hash_key(operation.key())));
     }
 
     /// Codes and returns `key`, which the receiver has on `board` unless it `is_new`. Returns `None` if the caller must code it.
@@ -53,6 +61,7 @@ impl SlotHashModel {
     ) -> Result<Option<ItemKey<'a>>, DecodeError> {
         let is_hashed = C::IS_ENCODER
             && !is_new
+            && (self.raw_keys.is_empty() || !self.raw_keys.contains(&hash_key(key)))
             && key.id.len() >= MIN_ID_LENGTH
             && (is_generated_id(key.id) || self.patterns.insert(xxh3_64(&extract_pattern(key.id))));
         if !self.is_hashed.code(coder, is_hashed) {
