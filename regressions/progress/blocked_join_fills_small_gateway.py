@@ -4,13 +4,15 @@ Open: the gateway's prefetching stalls, and the bundles that replace it mostly t
 
 from support.stale_crews import check_stale_crew
 
-check_stale_crew(
-    task_counts={"A": 31, "B": 20, "C": 33, "Z": 35},
-    tablet_sets=["B", "A", "BC"],
-    relay_sets=["Z", "Z", ""],
-    current_relay_indexes=[],
-    small_relay_indexes=[2],
-    local_bytes=25_000,
-    joined_names="CZ",
-    written_names="A",
-)
+# About one fleet in seven meets the limit by chance. It must hold in each attempt.
+for _ in range(10):
+    check_stale_crew(
+        task_counts={"A": 31, "B": 20, "C": 33, "Z": 35},
+        tablet_sets=["B", "A", "BC"],
+        relay_sets=["Z", "Z", ""],
+        current_relay_indexes=[],
+        small_relay_indexes=[2],
+        local_bytes=25_000,
+        joined_names="CZ",
+        written_names="A",
+    )
