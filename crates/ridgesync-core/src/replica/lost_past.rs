@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::Replica;
 use super::staging::Staging;
 use crate::state::{CommitHeads, RecoveryRecord, RecoveryState};
 use crate::store::{Store, StoreError, Table, describe_damage};
@@ -18,6 +19,16 @@ const REQUIRED_DOTS_KEY: &[u8] = &[0xf8];
 /// For each board, the dots that must be visible before a commit there. Any other board that this tablet has created needs none,
 /// and the rest need all recovered transactions.
 type RequiredDots = BTreeMap<BoardId, Vec<Dot>>;
+
+impl<S: Store> Replica<S> {
+    /// One record with the result of this run's [`RecoveryRecord::BoardHeads`], for a mirror that drops the earlier ones. Nothing
+    /// may be staged.
+    pub fn create_heads_record(&self) -> Option<RecoveryRecord> {
+        let heads = &self.staging.mirrored_heads;
+        (!heads.boards.is_empty())
+            .then(|| RecoveryRecord::BoardHeads(heads.create_record(&CommitHeads::default())))
+    }
+}
 
 /// Call it before the new own `entry` enters the visible cut.
 pub fn mirror_board_heads(staging: &mut Staging<impl Store>, entry: &Entry) {

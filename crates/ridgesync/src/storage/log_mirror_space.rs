@@ -21,7 +21,7 @@ const PROBE_FILE_NAME: &str = "quota-probe";
 /// Measures the space of one store's data directory.
 pub(super) struct SpaceMeter {
     data_directory: PathBuf,
-    /// The bytes that the store's reserve lacks. They count as used.
+    /// The bytes that the store's reserve and its next checkpoint lack. They count as used.
     missing_reserve_bytes: u64,
 }
 

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{DeviceId, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
+use ridgesync_core::{
+    DeviceId, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, Replica, View,
+};
 
 use super::board_mirror::BoardMirror;
 use super::log_mirror::LogMirror;
@@ -102,13 +104,13 @@ pub(super) fn confirm_mirror(
 }
 
 /// Drops the older records of a long mirror, once an archive has all of this device's entries. `archived` has those
-/// that peers have reported as archived, which a full disk can keep out of `view`.
+/// that peers have reported as archived, which a full disk can keep out of the view.
 pub(super) fn trim_mirror(
-    store: &DiskStore,
-    view: &View,
+    replica: &Replica<DiskStore>,
     archived: &DotSet,
     (board_mirror, log_mirror): (&mut BoardMirror, &mut LogMirror),
 ) -> Result<(), StoreError> {
+    let (store, view) = (replica.store(), &replica.view());
     if store.borrow_mirror().appended_length <= TRIM_LENGTH
         || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
         || !view.find_unarchived_own_dots().is_subset(archived)
@@ -131,6 +133,10 @@ pub(super) fn trim_mirror(
         None => DotSet::new(),
     };
     bytes.extend(encode_missing_records(&bytes, &required, store, view)?);
+    // The kept and later records of the boards' heads list only changes.
+    if let Some(record) = replica.create_heads_record() {
+        MirrorRecord::State(record).encode(&mut bytes);
+    }
     store.replace_mirror(&bytes)
 }
 

@@ -193,8 +193,8 @@ impl Storage {
 
     pub(super) fn trim_mirror(&mut self) {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
-        let (view, mirrors) = (replica.view(), (&mut self.board_mirror, &mut self.log_mirror));
-        if let Err(error) = trim_mirror(replica.store(), &view, &self.archived_own_dots, mirrors) {
+        let mirrors = (&mut self.board_mirror, &mut self.log_mirror);
+        if let Err(error) = trim_mirror(replica, &self.archived_own_dots, mirrors) {
             tracing::warn!(%error, "cannot trim the mirror");
         }
     }

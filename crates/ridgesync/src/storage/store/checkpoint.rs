@@ -154,6 +154,12 @@ pub(super) fn read_committed_log_length(connection: &Connection) -> DiskResult<u
     Ok(LOG_HEADER_LENGTH as u64 + u64::from(frame_count) * FRAME_LENGTH as u64)
 }
 
+/// The bytes of the log's committed pages that the database lacks. No transaction may be open on `connection`.
+pub(super) fn read_uncopied_log_length(connection: &Connection) -> DiskResult<u64> {
+    let (frame_count, copied_count) = read_frame_counts(connection)?;
+    Ok(u64::from(frame_count.saturating_sub(copied_count)) * PAGE_SIZE)
+}
+
 /// The numbers of committed frames in the log, and of those among them that the database has.
 fn read_frame_counts(connection: &Connection) -> DiskResult<(u32, u32)> {
     let mut statement = connection.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
-use super::checkpoint::{Checkpointer, read_committed_log_length};
+use super::checkpoint::{Checkpointer, read_committed_log_length, read_uncopied_log_length};
 use super::counter::{CommitCounter, CounterRecord};
 use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
 use super::error::{DiskError, DiskResult, clear_errno, is_commit_recoverable, is_space_error};
@@ -57,6 +57,8 @@ pub(super) struct StoreWriter {
     database_length: u64,
     /// The part of that in free pages.
     free_length: u64,
+    /// An upper bound of the bytes that uncopied commits have taken from the free pages.
+    reused_length: u64,
     pub is_full: bool,
     /// The bytes that were available to the last transaction that was rolled back.
     rolled_back_length: u64,
@@ -185,6 +187,7 @@ impl StoreWriter {
             checkpointer: Checkpointer::new(path),
             database_length: database::get_database_length(&connection)?,
             free_length: database::get_free_length(&connection)?,
+            reused_length: fs::metadata(directory.join(LOG_FILE_NAME)).map_or(0, |metadata| metadata.len()),
             connection,
             database_file,
             _spare_file: Some(SpareFile(directory.join(SPARE_FILE_NAME))),
@@ -227,6 +230,7 @@ impl StoreWriter {
             checkpointer: Checkpointer::new(path),
             database_length: 0,
             free_length: 0,
+            reused_length: 0,
             connection,
             database_file: empty_file,
             _spare_file: None,
@@ -299,6 +303,9 @@ impl StoreWriter {
         &mut self,
         write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
     ) -> Result<(), StoreError> {
+        if self.is_idle() {
+            self.limit_reused_length();
+        }
         clear_errno();
         let begun = match &self.transaction {
             DatabaseTransaction::Failed(error) => return Err(error.clone()),
@@ -366,6 +373,7 @@ impl StoreWriter {
         drop(checkpoint_space);
         result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
+        self.reused_length += self.free_length.saturating_sub(free_length);
         (self.committed, self.database_length, self.free_length) =
             (self.staged.clone(), database_length, free_length);
         reader.publish(self.staged.clone());
@@ -408,11 +416,11 @@ impl StoreWriter {
         if self.is_recovering {
             return Ok(None);
         }
-        let mut length = self.measure_uncopied_growth(database_length);
+        let reused_length = self.free_length.saturating_sub(free_length);
+        let mut length = self.measure_uncopied_growth(database_length, self.reused_length + reused_length);
         if self.is_full {
-            let hole_length = measure_holes(&self.log_path.with_file_name(DATABASE_FILE_NAME));
-            length = length.max(database_length.saturating_sub(self.database_length))
-                + self.free_length.saturating_sub(free_length).min(hole_length);
+            let added_length = database_length.saturating_sub(self.database_length);
+            length = length.max(added_length + self.measure_reused_holes(reused_length));
         }
         if length == 0 {
             return Ok(None);
@@ -427,14 +435,31 @@ impl StoreWriter {
         }
     }
 
-    /// The bytes by which a checkpoint extends the file to `database_length`, or 0 if they are sure to fit. A backup blocks
-    /// checkpoints, so they can be those of many commits.
-    fn measure_uncopied_growth(&self, database_length: u64) -> u64 {
+    /// The bytes that a checkpoint allocates to extend the file to `database_length` and to write `reused_length` bytes of free
+    /// pages, or 0 if they are sure to fit. A backup blocks checkpoints, so they can be those of many commits.
+    fn measure_uncopied_growth(&self, database_length: u64, reused_length: u64) -> u64 {
         let file_length = self.database_file.metadata().map_or(database_length, |metadata| metadata.len());
-        let length = database_length.saturating_sub(file_length);
+        let length = database_length.saturating_sub(file_length) + self.measure_reused_holes(reused_length);
         let is_fitting = length <= self.reserve.length
             || self.reserve.measure_free_space() >= length + MAX_UNWRITTEN_LENGTH;
         if is_fitting { 0 } else { length }
+    }
+
+    /// The part of `reused_length` bytes of free pages that may have no blocks.
+    fn measure_reused_holes(&self, reused_length: u64) -> u64 {
+        match reused_length {
+            0 => 0,
+            _ => reused_length.min(measure_holes(&self.log_path.with_file_name(DATABASE_FILE_NAME))),
+        }
+    }
+
+    /// Lowers `reused_length` to what checkpoints have left in the write-ahead log. No transaction may be open.
+    fn limit_reused_length(&mut self) {
+        if self.reused_length > 0
+            && let Ok(uncopied_length) = read_uncopied_log_length(&self.connection)
+        {
+            self.reused_length = self.reused_length.min(uncopied_length);
+        }
     }
 
     pub(super) fn begin_recovery(&mut self) -> DiskResult<()> {
@@ -571,6 +596,7 @@ impl StoreWriter {
     pub(super) fn count_missing_reserve_bytes(&self) -> u64 {
         let lengths = self.is_full.then(|| self.get_file_lengths().ok()).flatten();
         lengths.map_or(0, |lengths| self.reserve.count_missing_bytes(lengths))
+            + self.measure_uncopied_growth(self.database_length, self.reused_length)
     }
 
     pub(super) fn get_used_length(&self) -> u64 {
