@@ -49,7 +49,7 @@ board of its past would pass, also on an uplink. Its cost in a large fleet was n
 | Rolled back, repeated, rolled forward | A reboot between the snapshot and the first commit | The retry can name the boot in which its snapshot was taken, as the entry's last section says. | `safety/rolled_forward_snapshot_makes_retry_count` |
 | The backup has the first commit, and the returned directory retries with a slow clock | A reboot between the directory's last start and the backup's commit | The token names that last start. A notice that names it too proves that any later start of the directory follows the backup's commit. | `safety/slow_retry_of_returned_snapshot_counts` |
 
-Neither case has that reboot, so both are open bugs, although [the manual](../../docs/reference/repeated-requests.md#limits) says that the devices lack the information. Each failed 10 of 10 runs, and its control passed 10 of 10.
+Neither case has that reboot, so both were open bugs ([the second is since fixed](replaced-lineages.md#second-version)), although the manual said that the devices lack the information. Each failed 10 of 10 runs, and its control passed 10 of 10.
 Both pass on deee3629. Release 0.6.0 passes the second, so that one is a regression. The first has only right clocks.
 
 ## Changed tests

@@ -33,6 +33,34 @@ An own copy is proven to be the retry if the token has been continuous since its
   - Of 3: the file system is rolled back, the request is repeated, and it is rolled forward, each with a reboot. Neither directory detects anything, and the retry counts, as in 0.6.0.
   - Of 1: the restored backup has the first commit, the once-restored directory returns after a reboot and retries with a slow clock, and it reboots again. The clocks then decide.
 
+## Second version
+
+[An independent reading](independent-reading-0.7.md) showed that both mirror images need one more reboot than stated above. A tester showed that a continuous token proves nothing about a backup on spare hardware.
+So the notice now says what its issuer knows:
+
+| `Replacement` | issued if | an own copy of that lineage is proven to be the retry if |
+|---|---|---|
+| `AfterPeriod(p)` | The token named that lineage and its period `p`, and the issuer has not rebooted since. | Its token has been continuous, or `p` is one of the four periods before its commit. |
+| `OnSameHost` | The same, after a reboot of the issuer | Its token has been continuous. |
+| `Unverified` | Only the files named that lineage. | Never |
+
+Every notice about the lineage must allow the proof.
+
+| option | result |
+|---|---|
+| Count the boots of a lineage, and name the count | Rejected on paper. A rollback repeats counts, so a directory that is rolled forward seems to follow the notice. |
+| Let a continuous token override a notice that was known at the commit | Rejected on paper. A second use of the spare issues an equal notice, and the first commit is void again. |
+| Tell a spare from a reboot by the machine id | Rejected on paper. Tablets from one image can share it, so only a difference is evidence. |
+| Prove nothing after a reboot unless a restore began the lineage | Rejected on paper. It is the former rule, and loses history 3. |
+| Prove nothing if the first entry of the other writer causally follows that of the own one, since runs do not overlap | Built with `select_outside_past`, and removed. It broke no case, but the case below still failed, although its retry is the first entry of the next writer. An unverified guess: the retry arrives trimmed, without dependencies, so the proof would have to wait for the whole entry. It would not cover a snapshot from an earlier run. |
+| A tag on each request that names the previous boot | Not built. It would fix what is left below, for about 8 bytes in each such transaction. |
+
+**Cost.** Up to 11 bytes more in a notice, one more notice for each restore, and up to 32 bytes more for each own writer, all by counting.
+One history that was right now depends on the clocks. A backup starts after a reboot and makes the first commit. The replaced directory returns as a snapshot and retries with a slow clock.
+Its files and entries equal those of a spare that repeats a request, which needs no wrong clock and no snapshot. Release 0.6.0 was right in the former and wrong in the latter.
+
 ## Left
 
-If the first commit and the snapshot are of one boot, the first of those histories could be told apart. Each retry would have to name its earlier boots. That was not built.
+`safety/rolled_forward_snapshot_makes_retry_count` is open. Its first commit and its earlier snapshot are of one boot, so either of the last two options could tell.
+
+A disk that moves to other hardware leaves its token behind. A backup that later starts on the first machine, in the same boot, then names a period that has successors. This was found by reading, and not run.

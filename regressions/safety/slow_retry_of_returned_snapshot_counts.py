@@ -1,7 +1,7 @@
 """Expected: a retry from a slow clock is void, also if its directory has returned as a file system snapshot after a
 restored backup has made the first commit (A5, P1, P3). Release 0.6.0 passes.
-Open: the backup reports that lineage as replaced, so after a further reboot the clocks decide. The control omits that
-reboot.
+Without the fix: the backup's notice does not say when it has replaced that lineage, so after a further reboot the
+clocks decide. The control omits that reboot.
 """
 
 import os

@@ -29,7 +29,7 @@ pub use alerts::{
 };
 pub use delivery::{Delivery, Download};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
-pub use duplicates::{Notice, RequestCopy, SignedNotice};
+pub use duplicates::{Notice, Replacement, RequestCopy, SignedNotice};
 pub use error::ReplicaError;
 pub use replica::{
     AssignmentChange, LineageEvidence, MAX_ASSIGNED_BOARD_COUNT, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH,

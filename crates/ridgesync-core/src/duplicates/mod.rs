@@ -23,7 +23,7 @@ pub(crate) use self::corrections::{WRITE_BACK_HASH, add_correction, list_correct
 pub(crate) use self::exclusion::Exclusion;
 pub(crate) use self::index::CopyIndex;
 pub use self::lost_versions::LostVersions;
-pub use self::notice::{Notice, SignedNotice};
+pub use self::notice::{Notice, Replacement, SignedNotice};
 pub use self::redirection::Redirection;
 pub(crate) use self::redirection::{CausalPast, VoidCreate, find_redirections};
 pub(crate) use self::relevance::Relevance;

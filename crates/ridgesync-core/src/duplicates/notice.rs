@@ -65,7 +65,19 @@ pub enum Notice {
     /// Like a [`Notice::Statement`], but a report.
     UnsignedStatement(Arc<[u8]>),
     /// Another store of its device has been in use since this [lineage](crate::ReplicaConfig::lineage) began.
-    ReplacedLineage(u64),
+    ReplacedLineage(u64, Replacement),
+}
+
+/// What a store knows at a commit about how it has replaced a lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
+pub enum Replacement {
+    /// The two stores can have run on different hosts, so a verified period of that lineage can span the commit.
+    Unverified,
+    /// They have run on one host, so the commit is outside every verified period of that lineage.
+    OnSameHost,
+    /// Like [`Replacement::OnSameHost`], and the commit precedes every later period than this
+    /// [`verified_period`](crate::LineageEvidence::verified_period).
+    AfterPeriod(u64),
 }
 
 impl Notice {
@@ -122,7 +134,7 @@ impl Notice {
     /// Whether the notice is within its limits.
     pub fn is_valid(&self) -> bool {
         match self {
-            Self::Revocation { .. } | Self::UsedBoard(_) | Self::ReplacedLineage(_) => true,
+            Self::Revocation { .. } | Self::UsedBoard(_) | Self::ReplacedLineage(..) => true,
             Self::DuplicateBoards { earlier, later } => earlier != later,
             Self::RangeRevocation { first, last } => first <= last,
             Self::Statement(content) | Self::UnsignedStatement(content) => {

@@ -13,8 +13,8 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use ridgesync_core::LineageEvidence;
 use ridgesync_core::varint::Reader;
+use ridgesync_core::{LineageEvidence, Replacement};
 use serde::{Deserialize, Serialize};
 
 use crate::DeviceInfo;
@@ -71,19 +71,20 @@ fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> (u64,
     let (lineage, evidence) = match findings[..] {
         [first @ Evidence::Restarted(last), ..] if findings.iter().all(|other| *other == first) => {
             // Without the token, this can be a later snapshot that has returned, whose commit another has repeated.
-            let verified_period = last_token.map_or_else(rand::random, |_| last.evidence.verified_period);
-            (last.lineage, LineageEvidence { verified_period, ..last.evidence })
+            (last.lineage, last_token.map_or_else(|| begin_next_period(last.evidence), |_| last.evidence))
         }
         _ => {
             let earlier_lineages = list_earlier_lineages(&paths, last_lineage);
             // After a kill between the writes below, no pair may continue the lineage that has ended.
             paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
-            (rand::random(), LineageEvidence { verified_period: rand::random(), earlier_lineages })
+            let (verified_period, earlier_periods) = (rand::random(), [None; 4]);
+            (rand::random(), LineageEvidence { verified_period, earlier_periods, earlier_lineages })
         }
     };
     let token: u64 = rand::random();
     // The next start draws a new lineage if one of these is outdated, so they need no sync.
-    if let Some(Err(error)) = token_path.map(|path| write_token(path, &format!("{token}-{lineage}"))) {
+    let target = format!("{token}-{lineage}-{}", evidence.verified_period);
+    if let Some(Err(error)) = token_path.map(|path| write_token(path, &target)) {
         tracing::debug!(%error, ?token_path, "cannot write the token of the start");
     }
     for path in &paths {
@@ -92,6 +93,19 @@ fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> (u64,
         }
     }
     (lineage, evidence)
+}
+
+/// The `evidence` after a reboot. Replaced lineages can have had further periods before the next commit.
+fn begin_next_period(mut evidence: LineageEvidence) -> LineageEvidence {
+    evidence.earlier_periods.rotate_right(1);
+    evidence.earlier_periods[0] = Some(evidence.verified_period);
+    evidence.verified_period = rand::random();
+    for (_, replacement) in evidence.earlier_lineages.iter_mut().flatten() {
+        if let Replacement::AfterPeriod(_) = replacement {
+            *replacement = Replacement::OnSameHost;
+        }
+    }
+    evidence
 }
 
 /// `None` if `path` or its marker is missing or damaged.
@@ -120,22 +134,25 @@ fn read_record(path: &Path) -> Option<(StartRecord, MarkerIdentity)> {
     }
 }
 
-/// The token of the device's last start, and its lineage.
-fn read_token(path: &Path) -> Option<(u64, u64)> {
+/// The token of the device's last start, its lineage, and how a start from other files replaces that.
+fn read_token(path: &Path) -> Option<(u64, (u64, Replacement))> {
     let target = fs::read_link(path).ok()?;
-    let (token, lineage) = target.to_str()?.split_once('-')?;
-    token.parse().ok().zip(lineage.parse().ok())
+    let fields: Option<Vec<u64>> = target.to_str()?.split('-').map(|field| field.parse().ok()).collect();
+    let [token, lineage, verified_period] = fields?[..] else { return None };
+    Some((token, (lineage, Replacement::AfterPeriod(verified_period))))
 }
 
 /// The `last_lineage` of the token, and those that the files at `paths` name, the latest first.
-fn list_earlier_lineages(paths: &[PathBuf], last_lineage: Option<u64>) -> [Option<u64>; 4] {
+fn list_earlier_lineages(
+    paths: &[PathBuf],
+    last_lineage: Option<(u64, Replacement)>,
+) -> [Option<(u64, Replacement)>; 4] {
     let mut lineages = Vec::from_iter(last_lineage);
     for (record, _) in paths.iter().filter_map(|path| read_record(path)) {
-        for lineage in
-            [record.lineage].into_iter().chain(record.evidence.earlier_lineages.into_iter().flatten())
-        {
-            if !lineages.contains(&lineage) {
-                lineages.push(lineage);
+        let inherited = record.evidence.earlier_lineages.into_iter().flatten().map(|(lineage, _)| lineage);
+        for lineage in [record.lineage].into_iter().chain(inherited) {
+            if lineages.iter().all(|(listed, _)| *listed != lineage) {
+                lineages.push((lineage, Replacement::Unverified));
             }
         }
     }

@@ -83,7 +83,9 @@ fn a_reboot_ends_only_the_verified_period() {
     let (lineage, evidence) = device.start_in(&device.directory);
     assert_eq!(device.start_in(&device.directory), (lineage, evidence));
     assert_eq!(device.start_after_reboot(), lineage);
-    assert_ne!(device.start_in(&device.directory).1.verified_period, evidence.verified_period);
+    let (_, next_evidence) = device.start_in(&device.directory);
+    assert_ne!(next_evidence.verified_period, evidence.verified_period);
+    assert_eq!(next_evidence.earlier_periods, [Some(evidence.verified_period), None, None, None]);
 }
 
 #[test]
@@ -91,13 +93,18 @@ fn a_restore_lists_the_lineages_of_the_token_and_of_the_backup() {
     let (device, backup) = (Device::new(), tempfile::tempdir().unwrap());
     let first = device.start();
     fs::copy(device.directory.join(FILE_NAMES[0]), backup.path().join(FILE_NAMES[0])).unwrap();
-    let (second, _) = device.start_in(tempfile::tempdir().unwrap().path());
-    for _ in 0..2 {
+    let (second, evidence) = device.start_in(tempfile::tempdir().unwrap().path());
+    let check_start = |replacement| {
         assert_eq!(
             device.start_in(backup.path()).1.earlier_lineages,
-            [Some(second), Some(first), None, None]
+            [Some((second, replacement)), Some((first, Replacement::Unverified)), None, None]
         );
+    };
+    for _ in 0..2 {
+        check_start(Replacement::AfterPeriod(evidence.verified_period));
     }
+    fs::remove_file(device.root.path().join("token")).unwrap();
+    check_start(Replacement::OnSameHost);
 }
 
 #[test]

@@ -207,7 +207,7 @@ pub(super) fn compute_key(notice: &Notice) -> u64 {
         _ if notice.get_revoked_devices().is_some() => 0,
         Notice::Statement(content) if content.first() != Some(&0) => 2,
         Notice::WriteOff { .. } | Notice::Statement(_) | Notice::UnsignedStatement(_) => 1,
-        Notice::ProvenRetry { .. } | Notice::ReplacedLineage(_) => 3,
+        Notice::ProvenRetry { .. } | Notice::ReplacedLineage(..) => 3,
         _ => 4,
     };
     let hash = match notice.list_copy_dots().and_then(|dots| dots.last().copied()) {
