@@ -210,6 +210,8 @@ Each has a file of its own.
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
 - [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
+- [The first commit was void after a backup on spare hardware had repeated it](bugs/0.7/backup-on-spare-makes-retry-count.md)
+- [A meeting during a backup blocked all writes if the disk had been full once](bugs/0.7/backup-reuses-holes.md)
 - [A verified backup had a damaged attachment](bugs/0.7/backup-verifies-damaged-attachment.md)
 - [A blocked checkpoint counted as a success](bugs/0.7/blocked-checkpoint-is-not-reported.md)
 - [An unread standard error stopped the node](bugs/0.7/blocked-log-blocks-writes.md)
@@ -248,6 +250,7 @@ Each has a file of its own.
 - [A backlog of expiries took a meeting for every 230 deleted tasks](bugs/0.7/expiry-lags-on-uplinks.md)
 - [An export dropped a pending supply's counters](bugs/0.7/export-drops-pending-counters.md)
 - [A commit was acknowledged although the board mirror had failed](bugs/0.7/failed-board-mirror-is-acknowledged.md)
+- [The first fallback repeated downloads](bugs/0.7/fallback-repeats-downloads.md)
 - [An edit between an upgrade and the first bounds takes a false date](bugs/0.7/false-date-before-first-bounds.md)
 - [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
 - [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
@@ -297,7 +300,10 @@ Each has a file of its own.
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
 - [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
+- [During a backup an archive refused commits while its log mirror grew (meetings still fail)](bugs/0.7/log-mirror-keeps-checkpoint-space.md)
+- [The log mirror keeps the space of an archive's rebuild (open)](bugs/0.7/log-mirror-keeps-rebuild-space.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
+- [After a lost causal past, a tablet refuses writes on a board that was created later (open)](bugs/0.7/lost-past-blocks-later-board.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
 - [A meeting during a backup left a tablet unable to write](bugs/0.7/meeting-during-backup-blocks-writes.md)
 - [A member that has heard of a withdrawal writes under the old key](bugs/0.7/member-writes-under-withdrawn-key.md)
@@ -335,6 +341,7 @@ Each has a file of its own.
 - [The notices of one crew's retries delay the edits of another](bugs/0.7/retry-notices-delay-other-boards.md)
 - [The retry of a tablet that is then lost counts twice](bugs/0.7/retry-of-lost-tablet-counts-twice.md)
 - [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
+- [A returned snapshot misjudged which commit was the retry](bugs/0.7/returned-snapshot-misjudges-retry.md)
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
@@ -356,6 +363,7 @@ Each has a file of its own.
 - [A sync that lacked space prevented the start](bugs/0.7/sync-without-space-blocks-start.md)
 - [Every tablet of a meeting writes the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
+- [After a trim of the mirror, a lost causal past blocked boards that lacked nothing](bugs/0.7/trim-drops-board-heads.md)
 - [A tablet's memory grows with its backlog when an archive confirms it](bugs/0.7/trim-reads-whole-mirror.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [Two authors of one attachment behind a courier were never confirmed](bugs/0.7/two-authors-reset-attachment-confirmation.md)
