@@ -78,10 +78,12 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [independent-reading-0.7](decisions/independent-reading-0.7.md) | Three arguments hold, each under a named promise. The others do not cover their cases, which stay open bugs. One case had been overwritten, and is restored. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
+| [landing-0.7-limits](decisions/landing-0.7-limits.md) | Twenty of 33 open cases pass. Independent tests of the fixes undid two of them: derived board ids, and barriers. |
 | [landing-0.7-speed](decisions/landing-0.7-speed.md) | The failures of CI and their causes, what the independent tests found, and what was undone. |
 | [landing-0.7](decisions/landing-0.7.md) | Each group of fixes had an independent test on real nodes before it landed. Eleven faults came from the fixes themselves, and two fixes were undone. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [lexicon](decisions/lexicon.md) | An archive counts the fleet's words, and devices keep that lexicon for their text models. It saves 5% of an `uneven` catch-up and 1% on `reference`, and costs up to 446 kB once. |
+| [limits-0.7](decisions/limits-0.7.md) | A status, a catch-up and a relay stay within their bounds at three to ten times the sizes at which 0.6.0 failed. Reads of an item with a million changes do not. |
 | [link-class](decisions/link-class.md) | Declared and measured links. |
 | [link-scheduler](decisions/link-scheduler.md) | One scheduler for each direction of a link |
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |

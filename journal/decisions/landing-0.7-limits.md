@@ -1,0 +1,38 @@
+# Landing the fixes of stalls and limits of 0.7.0
+
+> Twenty of 33 open cases pass. Independent tests of the fixes undid two of them: derived board ids, and barriers.
+
+## Independent tests
+
+| subject | bugs | of which the fixes had caused | fixed or undone |
+|---|--:|--:|--:|
+| The core, with a record of clients' requests | 5 | | 4 |
+| Clients, console and bundles | 10 | | 9 |
+| The operator's tools, and [limits](limits-0.7.md) | 5 | | 4 |
+| Derived board ids, replies and joins | 5 | 4 | 5 |
+| The fixes of the log mirror, checkpoints and lost pasts | 7 | 4 | 3 |
+| Barriers and the fallback | 6 | 3 | 4 |
+
+An [independent reading](independent-reading-0.7.md) checked the arguments for limits and the changed tests, and found two more histories that the fix of lineages had broken. One is fixed.
+The [weakened tests](restored-tests.md) have their subjects back.
+
+## Undone
+
+- [Derived board ids](request-identity.md), for the second time. Scattered ids cost every fleet bytes and stalls, where the old bug needs a restore and a retry.
+- [Barriers](barriers.md). A refill of the only archive then needed each barrier's holder.
+
+## Failures of the checks
+
+| check | cause |
+|---|---|
+| `concurrent_histories_round_trip_with_either_kind_of_references` | [A slot's hash followed a raw entry](../bugs/0.7/slot-hash-follows-raw-entry.md). |
+| `every_operation_matches_its_description` | The fix of `unfollow --leave` tried to leave a board on an archive. |
+| `every_device_shows_what_the_released_binary_showed` | An upgraded archive had one more unarchived entry. That build had barriers. |
+| `blocked_join_fills_small_gateway`, an expected failure | With the fallback its fleet takes 15 to 19 round trips, and so met the limit of 15 in one of seven runs. It now requires that limit of ten fleets. |
+
+## Left
+
+- The mutants of these fixes were not built. `a_base_snapshot_outlasts_the_eviction_of_the_entries_after_it` may have lost its subject, which its mutant would show.
+- The model test of many false dates was not run on the old rule. Its black-box case was.
+- Leads without a case: with two archives an upload travels twice; a small join waits 30 s behind a large one; two of 18 recorded runs with tiny relays converged only at the archive;
+  a second recovery after a detached commit may block every board of another device.
