@@ -29,6 +29,7 @@ The [weakened tests](restored-tests.md) have their subjects back.
 | `every_operation_matches_its_description` | The fix of `unfollow --leave` tried to leave a board on an archive. |
 | `every_device_shows_what_the_released_binary_showed` | An upgraded archive had one more unarchived entry. That build had barriers. |
 | `blocked_join_fills_small_gateway`, an expected failure | With the fallback its fleet takes 15 to 19 round trips, and so met the limit of 15 in one of seven runs. It now requires that limit of ten fleets. |
+| `log_mirror_keeps_space_from_checkpoint`, an expected failure | It passed once in its repeats, under load. By reading, the space that two failed meetings free depends on their timing. It now requires that neither meeting fails, in each of four fleets. |
 
 ## Left
 

@@ -14,43 +14,47 @@ from support.operations import build_draw, build_large_task, build_supply
 from support.volumes import Volume
 
 
-def commit_large_values(count):
+def commit_large_values(tablet, board, count):
     for _ in range(count):
         tablet.commit_operations({**build_large_task(board, "hose", 200_000), "op": "set"})
 
 
-fleet = Fleet()
-archive, tablet = Volume(fleet, "archive", 320, is_archive=True).node, fleet.add_node("tablet")
-board, other_board = tablet.create_board(), archive.create_board("other")
-tablet.commit_operations(build_supply(board))
-commit_large_values(400)
-complete_meeting(tablet, archive, local=True)
-archive.commit_operations(build_supply(other_board))
-commit_large_values(400)
+def check_upload_during_backup():
+    fleet = Fleet()
+    archive, tablet = Volume(fleet, "archive", 320, is_archive=True).node, fleet.add_node("tablet")
+    board, other_board = tablet.create_board(), archive.create_board("other")
+    tablet.commit_operations(build_supply(board))
+    commit_large_values(tablet, board, 400)
+    complete_meeting(tablet, archive, local=True)
+    archive.commit_operations(build_supply(other_board))
+    commit_large_values(tablet, board, 400)
 
-# The pause stands for a slow output medium.
-output_directory = Path(fleet.directory, "backup")
-backup = subprocess.Popen([BINARY, "backup", output_directory, "--data-dir", archive.directory])
-while not (output_directory / "store/store.db").exists():
-    assert backup.poll() is None, "the backup has ended early"
-if IS_CONTROL:
+    # The pause stands for a slow output medium.
+    output_directory = Path(fleet.directory, "backup")
+    backup = subprocess.Popen([BINARY, "backup", output_directory, "--data-dir", archive.directory])
+    while not (output_directory / "store/store.db").exists():
+        assert backup.poll() is None, "the backup has ended early"
+    if IS_CONTROL:
+        backup.wait()
+    else:
+        backup.send_signal(signal.SIGSTOP)
+    completions = [tablet.sync_with(archive, local=True)["complete"] for _ in range(2)]
+    saved_count = 0
+    try:
+        while saved_count < 1_000:
+            archive.commit_operations(build_draw(other_board, 0))
+            saved_count += 1
+    except ApiError as error:
+        assert error.code == "storage_full", error
+    mirror_mib = sum(path.stat().st_size for path in Path(archive.directory, "log-mirror").iterdir()) >> 20
+    backup.send_signal(signal.SIGCONT)
     backup.wait()
-else:
-    backup.send_signal(signal.SIGSTOP)
-completions = [tablet.sync_with(archive, local=True)["complete"] for _ in range(2)]
-saved_count = 0
-try:
-    while saved_count < 1_000:
-        archive.commit_operations(build_draw(other_board, 0))
-        saved_count += 1
-except ApiError as error:
-    assert error.code == "storage_full", error
-mirror_mib = sum(path.stat().st_size for path in Path(archive.directory, "log-mirror").iterdir()) >> 20
-backup.send_signal(signal.SIGCONT)
-backup.wait()
-fleet.close()
-message = (
-    f"meetings complete: {completions}; {saved_count} of 1,000 commits are saved; the log mirror has {mirror_mib} MiB"
-)
-print(message)
-check_condition(saved_count == 1_000 and completions[-1] or mirror_mib < 8, message)
+    fleet.close()
+    message = f"meetings complete: {completions}; {saved_count} of 1,000 commits are saved; the log mirror has {mirror_mib} MiB"
+    print(message)
+    check_condition(saved_count == 1_000 and all(completions) or mirror_mib < 8, message)
+
+
+# The faulty build has passed one attempt in about ten, under load. The condition must hold in each.
+for _ in range(1 if IS_CONTROL else 4):
+    check_upload_during_backup()
