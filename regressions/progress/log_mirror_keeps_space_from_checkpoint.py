@@ -50,7 +50,7 @@ def check_upload_during_backup():
     backup.send_signal(signal.SIGCONT)
     backup.wait()
     fleet.close()
-    message = f"meetings complete: {completions}; {saved_count} of 1,000 commits are saved; the log mirror has {mirror_mib} MiB"
+    message = f"meetings complete: {completions}; saved commits: {saved_count}; log mirror: {mirror_mib} MiB"
     print(message)
     check_condition(saved_count == 1_000 and all(completions) or mirror_mib < 8, message)
 

@@ -219,9 +219,9 @@ async fn every_device_shows_what_the_released_binary_showed() {
                     expected_boards.iter_mut().for_each(|board| board.current_as_of_s = None);
                 }
                 assert_eq!(node.view().list_boards(), expected_boards, "{name}");
-                // This device excludes its retry at start. Release 0.5.0 showed the retry's status until an archive wrote back.
+                // These devices have both commits, and exclude the retry at start. Release 0.5.0 showed the retry's status until an archive wrote back.
                 let mut expected_items = expected.items.clone();
-                if name == "compensating" && !released.has_format_6 {
+                if ["compensating", "mate"].contains(&name.as_str()) && !released.has_format_6 {
                     for (board, content) in &mut expected_items {
                         if let Some(item) = content.items.get_mut("compensating") {
                             item.clone_from(&released.expected.converged[board].items["compensating"]);
