@@ -219,6 +219,7 @@ Each has a file of its own.
 - [An unread standard error stopped the node](bugs/0.7/blocked-log-blocks-writes.md)
 - [Tablets behind relays stayed blocked without end](bugs/0.7/blocked-tablets-wait-without-end.md)
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
+- [The rows of the stamp bounds fill short windows](bugs/0.7/bound-rows-fill-short-windows.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
 - [A catch-up took two to three times its backlog in memory](bugs/0.7/catch-up-reads-whole-backlog.md)

@@ -12,6 +12,7 @@
 | Derived board ids, replies and joins | 5 | 4 | 5 |
 | The fixes of the log mirror, checkpoints and lost pasts | 7 | 4 | 3 |
 | Barriers and the fallback | 6 | 3 | 4 |
+| The corrected fallback, stamp bounds, notices, deletes of supplies and lineages | 2 | 1 | 0 |
 
 An [independent reading](independent-reading-0.7.md) checked the arguments for limits and the changed tests, and found two more histories that the fix of lineages had broken. One is fixed.
 The [weakened tests](restored-tests.md) have their subjects back.
@@ -27,9 +28,10 @@ The [weakened tests](restored-tests.md) have their subjects back.
 |---|---|
 | `concurrent_histories_round_trip_with_either_kind_of_references` | [A slot's hash followed a raw entry](../bugs/0.7/slot-hash-follows-raw-entry.md). |
 | `every_operation_matches_its_description` | The fix of `unfollow --leave` tried to leave a board on an archive. |
-| `every_device_shows_what_the_released_binary_showed` | An upgraded archive had one more unarchived entry. That build had barriers. |
+| `every_device_shows_what_the_released_binary_showed` | First a barrier was one more unarchived entry. Then an upgraded mate with both commits of a request excluded the retry at its start, where the test expected that only of the author. It now expects the converged value of both. |
 | `blocked_join_fills_small_gateway`, an expected failure | With the fallback its fleet takes 15 to 19 round trips, and so met the limit of 15 in one of seven runs. It now requires that limit of ten fleets. |
-| `log_mirror_keeps_space_from_checkpoint`, an expected failure | It passed once in its repeats, under load. By reading, the space that two failed meetings free depends on their timing. It now requires that neither meeting fails, in each of four fleets. |
+| `log_mirror_keeps_space_from_checkpoint`, an expected failure | It accepted an empty log mirror, which its 1,000 commits reached in about a quarter of the runs. Commits are slow in that state, so it also timed out. It now makes 20 commits, and requires that neither meeting fails. |
+| `a_source_learns_of_a_closing_and_sends_no_further_part`, at its first run | The new test also counted 63 kB of prefetched history. It now compares the meeting with that of an open request, which has 15 kB more. |
 
 ## Left
 

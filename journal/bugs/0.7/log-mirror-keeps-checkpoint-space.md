@@ -16,6 +16,6 @@ The same tester saw a tablet's commits take 0.75 s in that state, in 3 of 7 runs
 | Restore the reserve only if the checkpoint's space also fits | Undone. The tablet's commits took 0.03 to 0.11 s in one run. But the archive found its disk full again every 2 s, and its case had not ended after 170 s, against 64 s. |
 | At a failure, remove the margin plus the checkpoint's space | Not run. |
 
-**Test.** `progress/log_mirror_keeps_space_from_checkpoint`, an expected failure.
+**Test.** `progress/log_mirror_keeps_space_from_checkpoint`, an expected failure. A refused commit makes it an error.
 
 **Cost.** On a nearly full disk, a backup can shorten the log mirror.

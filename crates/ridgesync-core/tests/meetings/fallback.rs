@@ -112,14 +112,21 @@ fn a_holder_serves_a_partitioned_tablet_although_the_relay_carries_a_later_snaps
 
 #[test]
 fn a_source_learns_of_a_closing_and_sends_no_further_part() {
-    let (mut fleet, joiner) = create_blocked_join();
-    while fleet.get_status(2).relay_bytes < RELAY_BUDGET_BYTES / 2 {
-        [2, 3].into_iter().for_each(|relay| _ = fleet.run_meeting(relay, joiner, true));
-        run_round_trip(&mut fleet, &[2, ARCHIVE], 3_600);
-    }
-    fleet.change_replica_set(joiner, "", "A");
-    fleet.run_meeting(2, joiner, true);
-    fleet.run_meeting(2, ARCHIVE, true);
-    let byte_count = fleet.run_meeting(3, ARCHIVE, true);
-    assert!(byte_count < RELAY_BUDGET_BYTES / 2, "byte_count {byte_count}");
+    // The device 3 also downloads the history of the board A, whether the request is open or not.
+    let [closed_count, open_count] = [true, false].map(|closes_request| {
+        let (mut fleet, joiner) = create_blocked_join();
+        while fleet.get_status(2).relay_bytes < RELAY_BUDGET_BYTES / 2 {
+            [2, 3].into_iter().for_each(|relay| _ = fleet.run_meeting(relay, joiner, true));
+            run_round_trip(&mut fleet, &[2, ARCHIVE], 3_600);
+        }
+        if closes_request {
+            fleet.change_replica_set(joiner, "", "A");
+        }
+        fleet.run_meeting(2, joiner, true);
+        fleet.run_meeting(2, ARCHIVE, true);
+        fleet.run_meeting(3, ARCHIVE, true)
+    });
+    // A relay's room for parts is three quarters of its budget.
+    let part_bytes = RELAY_BUDGET_BYTES * 3 / 4;
+    assert!(closed_count + part_bytes <= open_count, "closed_count {closed_count}, open_count {open_count}");
 }
