@@ -68,3 +68,36 @@ Runs are in their order. A pair `a/b` is the two archives. Seconds are until cur
 - **The archives' CPU time in command 1 hardly changed:** 145 s against 152 s on average in the third round. Command 2 took less, but the host delayed the runs of d4fa744c more. The peak memory did not fall.
 - **A lone tablet takes 2.3% fewer bytes.**
 - No verdict on a target differs between the commits, except that one run of b9ba73a6 met the difference of the p99s.
+
+## After the fixes of stalls and limits
+
+Release builds of deee3629 (before the fixes) and 4378ae7a (after) alternated on an otherwise idle 32-core virtual machine, an AMD EPYC on a shared host, three times each and without a warm-up.
+Before the first run, each commit prepared its own directories, with `--prepare-only`. The command is command 1 with a new seed and without the fault.
+
+```sh
+cargo build --release --locked -p ridgesync-cli
+target/release/ridgesync fleet benchmark shift-change --hours 72 --no-bound --workload uneven --gateways=false \
+    --seed 5749 --restarts-per-day 1.5 --sessions 200 --running-archives 2 --prepared-dir p1 --timeout-s 220 --log-dir run-logs
+```
+
+The p90 is interpolated from `current.time_s` in `run-logs/no-fault/tablets.jsonl`. Runs are in their order, and seconds are until current unless the row says otherwise.
+
+| figure | deee3629 | 4378ae7a |
+|---|---|---|
+| p50, s | 39.2, 37.9, 42.7 | 38.3, 44.2, 35.6 |
+| p90, s | 68.9, 70.6, 67.3 | 70.4, 68.7, 67.3 |
+| p99, s | 85.0, 83.3, 87.1 | 83.7, 89.7, 84.0 |
+| Last tablet, s | 87.6, 86.5, 91.1 | 90.8, 90.1, 86.3 |
+| Median kB until current | 663, 679, 668 | 647, 656, 637 |
+| Median kB until settled | 783, 820, 870 | 851, 822, 828 |
+| Archives' CPU, s | 159/160, 156/159, 179/180 | 161/161, 172/174, 137/137 |
+| Archives' peak, MB | 2,769/2,685, 2,841/2,800, 2,621/2,616 | 2,785/2,753, 2,575/2,634, 2,751/2,837 |
+| Tablets' CPU, s | 464, 427, 516 | 420, 499, 369 |
+| All values equal after, s | 114.6, 112.2, 109.0 | 115.2, 107.2, 111.5 |
+| Virtual CPUs' wait for the host, s in all | 1, 13, 332 | 25, 444, 0 |
+
+- **These runs show no cost of the fixes.** The median p99 is 84.0 s against 85.0 s, inside the range of deee3629. So are the medians of the p50, the p90 and the archives' CPU time.
+- **The host delayed one run of each commit.** Those two have their commit's highest p50, p99 and CPU times, including the worst p99, 89.7 s with 4378ae7a. Three runs with this spread cannot exclude a cost of a few seconds.
+- The median tablet took 3% fewer bytes until current, and the ranges do not overlap. Until settled they do.
+- **Two targets are still missed:** the archives' 140 s of CPU in five of the six runs, and their 2,000 MB in all six.
+- Every run exited with 0 and ended with equal values. No run had a fault or packet loss.
