@@ -32,6 +32,7 @@ The [weakened tests](restored-tests.md) have their subjects back.
 | `blocked_join_fills_small_gateway`, an expected failure | With the fallback its fleet takes 15 to 19 round trips, and so met the limit of 15 in one of seven runs. It now requires that limit of ten fleets. |
 | `log_mirror_keeps_space_from_checkpoint`, an expected failure | It accepted an empty log mirror, which its 1,000 commits reached in about a quarter of the runs. Commits are slow in that state, so it also timed out. It now makes 20 commits, and requires that neither meeting fails. |
 | `a_source_learns_of_a_closing_and_sends_no_further_part`, at its first run | The new test also counted 63 kB of prefetched history. It now compares the meeting with that of an open request, which has 15 kB more. |
+| Audit `gateways` from 0.4.0, once, at a load of 175 | **Not established.** One join was open after the four allowed round trips, behind a restored gateway and an emptied courier whose budget of 600 kB was full. An [earlier run](upgrade-audits.md#limits) ended the same way. The first eight repeats passed on each of deee3629 and this code. |
 
 ## Left
 
