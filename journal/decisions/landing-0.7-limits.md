@@ -33,6 +33,7 @@ The [weakened tests](restored-tests.md) have their subjects back.
 | `log_mirror_keeps_space_from_checkpoint`, an expected failure | It accepted an empty log mirror, which its 1,000 commits reached in about a quarter of the runs. Commits are slow in that state, so it also timed out. It now makes 20 commits, and requires that neither meeting fails. |
 | `a_source_learns_of_a_closing_and_sends_no_further_part`, at its first run | The new test also counted 63 kB of prefetched history. It now compares the meeting with that of an open request, which has 15 kB more. |
 | Audit `gateways` from 0.4.0, once, at a load of 175 | **Not established.** One join was open after the four allowed round trips, behind a restored gateway and an emptied courier whose budget of 600 kB was full. An [earlier run](upgrade-audits.md#limits) ended the same way. The first eight repeats passed on each of deee3629 and this code. |
+| `history_page_lists_tie_winner_as_lost`, in 3 of about 96 runs | Its two edits have one stamp only within one second. With a pause between them, deee3629 fails the same assertion. The set-up now repeats until both are in one second. |
 
 ## Left
 
