@@ -258,6 +258,7 @@ Each has a file of its own.
 - [A false date passes to moved tasks that no wrong clock wrote](bugs/0.7/false-date-passes-to-all-moved-tasks.md)
 - [A false date passes to other fields and to namesakes](bugs/0.7/false-date-passes-to-other-fields.md)
 - [One alert from a fast clock ended the order between boards](bugs/0.7/fast-alert-ends-order-across-boards.md)
+- [An archive with a fast clock passes a false date to other moved tasks](bugs/0.7/fast-archive-passes-date.md)
 - [A lost copy confirmed a later addition of an attachment](bugs/0.7/fast-clock-confirms-later-attachment.md)
 - [No file returned the entries that a restored device had lost](bugs/0.7/file-never-returns-lost-entries.md)
 - [A file from an archive with a fast clock dated every moved task ahead](bugs/0.7/file-of-fast-archive-dates-moved-tasks.md)
@@ -335,6 +336,7 @@ Each has a file of its own.
 - [An archive asked for the write-off of repairs that nothing needed](bugs/0.7/repairs-wait-for-lost-share.md)
 - [A reply never confirmed an archive's own transactions](bugs/0.7/reply-confirms-nothing-to-archive.md)
 - [Two requests with one 48-bit hash were taken for one](bugs/0.7/request-hash-collision.md)
+- [A tablet waits 13 days after the restore of its bundle's only source](bugs/0.7/restored-source-delays-bundle.md)
 - [A restricted board breaks ties between equal stamps at random](bugs/0.7/restricted-board-breaks-ties-at-random.md)
 - [A restricted board listed an equal value as an edit after its closing](bugs/0.7/restricted-board-lists-equal-edit-after-close.md)
 - [A conflict on a restricted board lacks its title](bugs/0.7/restricted-conflict-lacks-title.md)

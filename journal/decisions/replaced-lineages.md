@@ -58,6 +58,7 @@ Every notice about the lineage must allow the proof.
 **Cost.** Up to 11 bytes more in a notice, one more notice for each restore, and up to 32 bytes more for each own writer, all by counting.
 One history that was right now depends on the clocks. A backup starts after a reboot and makes the first commit. The replaced directory returns as a snapshot and retries with a slow clock.
 Its files and entries equal those of a spare that repeats a request, which needs no wrong clock and no snapshot. Release 0.6.0 was right in the former and wrong in the latter.
+The former is `safety/slow_retry_after_rebooted_backup_counts`, an expected failure.
 
 ## Left
 

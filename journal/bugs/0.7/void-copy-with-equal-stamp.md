@@ -6,3 +6,4 @@
 - **Fix.** [A version names its transaction](../../decisions/version-dots.md).
 - **Tests.** `a_move_keeps_a_value_that_has_the_stamp_of_a_void_copy`, `safety/retry_with_equal_stamp_keeps_task_pending`.
 - **Cost.** 13% of a catch-up's bytes.
+- **Left.** Values that an earlier release has written name no transaction, so the old rule applies to them. The expected failures `safety/released_retry_with_equal_stamp_keeps_task_pending` and `safety/released_written_off_value_follows_move` show that.

@@ -22,7 +22,7 @@ pub struct AccessGroupList {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StatementList {
-    /// In any order.
+    /// In any order. A withdrawal is refused unless the node has the new grants of its rotation, or gets them with it.
     pub statements: Vec<SignedStatement>,
 }
 

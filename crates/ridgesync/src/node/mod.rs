@@ -497,6 +497,7 @@ impl Node {
             }
             tokio::task::consume_budget().await;
         }
+        crate::restricted::check_renewals(&notices, self.get_stored_view().get_statements().iter())?;
         self.writer().ingest(vec![Delivery::Notices(notices)], None).await
     }
 

@@ -182,6 +182,7 @@ impl StatementFile {
                 replaced: replaced.clone(),
                 devices: devices.to_vec(),
                 device_count: withdrawn.len() + kept.len(),
+                renewal_count: kept.len(),
             });
         }
         self.add_grants(group, key_id, true, kept)

@@ -23,8 +23,8 @@ use self::keyring::Keyring;
 pub(crate) use self::keyring::{compute_grant_hash, ingest_notices};
 use self::presentation::BoardCache;
 pub(crate) use self::presentation::{AlertPosition, present_changes};
-pub(crate) use self::statement::list_access_groups;
 pub use self::statement::{AccessGroup, SignedStatement};
+pub(crate) use self::statement::{check_renewals, list_access_groups};
 
 /// One device's keys, and its decrypted boards.
 pub(crate) struct BoardAccess {

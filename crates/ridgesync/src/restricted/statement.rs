@@ -26,7 +26,7 @@ pub(super) enum Statement {
         public_keys: Vec<PublicKey>,
     },
     /// Replaces keys by `key_id`. Each of `devices` is no member until a grant gives it that key. The rotation
-    /// withdraws or renews the grants of `device_count` devices.
+    /// withdraws or renews the grants of `device_count` devices, and renews those of `renewal_count`.
     Withdrawal {
         group: String,
         key_id: KeyId,
@@ -34,6 +34,7 @@ pub(super) enum Statement {
         replaced: Vec<ReplacedKey>,
         devices: Vec<DeviceId>,
         device_count: usize,
+        renewal_count: usize,
     },
 }
 
@@ -302,7 +303,7 @@ pub(super) fn collect_groups<'a>(
                     state.grants.entry(device).or_default().insert(key_id, key);
                 }
             }
-            Statement::Withdrawal { group, key_id, key_digest, replaced, devices, device_count } => {
+            Statement::Withdrawal { group, key_id, key_digest, replaced, devices, device_count, .. } => {
                 let state = groups.entry(group).or_default();
                 state.rotations.insert(key_id, replaced);
                 state.key_digests.insert(key_id, key_digest);
@@ -315,6 +316,34 @@ pub(super) fn collect_groups<'a>(
         }
     }
     groups
+}
+
+/// Refuses a withdrawal in `submitted` unless all renewals of its rotation are there or in `known`. A member without
+/// its renewal would keep sealing values under a key that the withdrawn devices have.
+pub(crate) fn check_renewals<'a>(
+    submitted: &'a [SignedNotice],
+    known: impl IntoIterator<Item = &'a SignedNotice>,
+) -> Result<()> {
+    let renewed = LazyCell::new(|| {
+        let mut renewed = BTreeMap::<_, BTreeSet<_>>::new();
+        for statement in known.into_iter().chain(submitted).filter_map(Statement::parse) {
+            if let Statement::Grant { group, key_id, is_renewal: true, keys, .. } = statement {
+                renewed.entry((group, key_id)).or_default().extend(keys.iter().map(|(device, _)| *device));
+            }
+        }
+        renewed
+    });
+    for statement in submitted.iter().filter_map(Statement::parse) {
+        let Statement::Withdrawal { group, key_id, renewal_count, .. } = statement else { continue };
+        let known_count = renewed.get(&(group.clone(), key_id)).map_or(0, BTreeSet::len);
+        if known_count < renewal_count {
+            return Err(Error::InvalidArgument(format!(
+                "a withdrawal from access group {group:?} needs the new grants of {renewal_count} devices, but this node \
+                 would have {known_count}; submit those before it or with it"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// A hash of the groups of which `device` is a member, and of its keys of each. It is 0 without any.

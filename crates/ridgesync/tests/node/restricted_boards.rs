@@ -242,10 +242,11 @@ async fn a_member_keeps_its_boards_in_each_order_of_the_statements_of_a_rotation
                 .unwrap();
         assert_eq!(statements.len(), 2);
         if is_reversed {
-            statements.reverse();
+            statements.insert(0, statements[1].clone());
         }
         for (index, statement) in statements.into_iter().enumerate() {
-            first.submit_notices(vec![statement]).await.unwrap();
+            let lacks_renewal = is_reversed && index == 0;
+            assert_eq!(first.submit_notices(vec![statement]).await.is_err(), lacks_renewal);
             first
                 .commit(vec![build_create(boards[0], format!("p{index}"), "secret".into())], None)
                 .await
