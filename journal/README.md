@@ -200,6 +200,7 @@ Each has a file of its own.
 
 - [The interfaces omitted five facts about alerts](bugs/0.7/alert-interfaces-omit-facts.md)
 - [A position in a log of alerts outlived its scope](bugs/0.7/alert-positions-outlive-their-scope.md)
+- [An alert's retry seemed to have another text after a withdrawal](bugs/0.7/alert-retry-after-withdrawal.md)
 - [An archive dropped a damaged entry that its log mirror had](bugs/0.7/archive-ignores-log-mirror-after-damage.md)
 - [An archive's memory for each session exceeded its limit by chance](bugs/0.7/archive-memory-exceeds-limit-by-chance.md)
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
@@ -220,6 +221,7 @@ Each has a file of its own.
 - [Tablets behind relays stayed blocked without end](bugs/0.7/blocked-tablets-wait-without-end.md)
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
 - [The rows of the stamp bounds fill short windows](bugs/0.7/bound-rows-fill-short-windows.md)
+- [A bound with a leading zero omitted text](bugs/0.7/bound-with-leading-zero.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
 - [A catch-up took two to three times its backlog in memory](bugs/0.7/catch-up-reads-whole-backlog.md)

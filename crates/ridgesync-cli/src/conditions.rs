@@ -59,10 +59,15 @@ fn parse_list(text: &str) -> Result<Vec<Option<Value>>> {
     Ok(text.split(',').map(|value| parse_operand(value.trim(), Operator::In)).collect())
 }
 
-/// For equality a value has the type that `ridgesync item set` gives it. A bound such as `1.50` or `.5` is also a number.
+/// For equality a value has the type that `ridgesync item set` gives it. A bound such as `1.50` or `.5` is also a number,
+/// but one with a leading zero, such as `0600`, stays text.
 fn parse_operand(text: &str, op: Operator) -> Option<Value> {
     let is_bound = !matches!(op, Operator::Eq | Operator::Ne | Operator::In);
-    let bound = serde_json::from_str(text).ok().or_else(|| parse_decimal(text)).filter(|_| is_bound);
+    let has_leading_zero = matches!(text.trim_start_matches(['+', '-']).as_bytes(), [b'0', b'0'..=b'9', ..]);
+    let bound = serde_json::from_str(text)
+        .ok()
+        .or_else(|| parse_decimal(text))
+        .filter(|_| is_bound && !has_leading_zero);
     (text != "null").then(|| bound.unwrap_or_else(|| parse_value(text)))
 }
 
@@ -107,6 +112,7 @@ mod tests {
             ("count<=-2", "count", "le", json!(-2)),
             ("depth>1.50", "depth", "gt", json!(1.5)),
             ("depth<.5", "depth", "lt", json!(0.5)),
+            ("shift>=0600", "shift", "ge", json!("0600")),
             ("días in camp>=3", "días in camp", "ge", json!(3)),
             ("note=a<b", "note", "eq", json!("a<b")),
             ("crew in 12, Engine 4,null", "crew", "in", json!([12, "Engine 4", null])),

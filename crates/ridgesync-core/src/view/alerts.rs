@@ -125,13 +125,21 @@ impl View {
     }
 
     /// Whether the alert `id`, which `request_id` has sent, is known to have these `boards` and this `text`.
-    pub fn has_alert_content(&self, id: AlertId, request_id: &str, boards: &[BoardId], text: &str) -> bool {
+    /// `is_sealed_text` tells whether a stored text is `text` in its sealed form.
+    pub fn has_alert_content(
+        &self,
+        id: AlertId,
+        request_id: &str,
+        boards: &[BoardId],
+        text: &str,
+        is_sealed_text: impl Fn(&str) -> bool,
+    ) -> bool {
         let boards = BoardSet::from_iter(boards.iter().copied());
         let content = self.0.alerts().get_thread(id).and_then(Thread::content);
         // Only the id remains of a removed alert, and that of a restricted board derives from its sealed text.
         id == AlertId::from_request(id.sender(), request_id, &boards, text)
             || content.is_some_and(|content| {
-                content.boards == boards && self.present_text(&content.text).as_deref() == Some(text)
+                content.boards == boards && (*content.text == *text || is_sealed_text(&content.text))
             })
     }
 

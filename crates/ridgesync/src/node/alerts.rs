@@ -56,12 +56,8 @@ impl Node {
         });
         let (id, is_repeated) = write.await?;
         let has_other_content = request_id.filter(|_| is_repeated).is_some_and(|request_id| {
-            !self.0.access.present_text_only(self.get_stored_view()).has_alert_content(
-                id,
-                &request_id,
-                &boards,
-                &text,
-            )
+            let is_sealed_text = |stored: &str| self.0.access.is_sealed_alert(stored, &request_id, &text);
+            !self.get_stored_view().has_alert_content(id, &request_id, &boards, &text, is_sealed_text)
         });
         Ok(SubmittedAlert { id, has_other_content })
     }

@@ -68,6 +68,13 @@ impl NonceSource {
             .expect("every field has a known length");
         *hmac::sign(key, &input).as_ref().first_chunk().expect("SHA-256 has 32 bytes")
     }
+
+    /// Whether this request has sealed `value` for `target` as `text`. That needs no key of the group.
+    pub fn has_sealed(&self, text: &str, target: [&str; 2], value: ValueRef<'_>) -> bool {
+        let bytes =
+            text.strip_prefix(PREFIX).and_then(|digits| BASE64.decode(digits).ok()).unwrap_or_default();
+        bytes.get(GROUP_ID_LENGTH..GROUP_ID_LENGTH + NONCE_LEN) == Some(&self.create_nonce(target, value))
+    }
 }
 
 impl GroupId {

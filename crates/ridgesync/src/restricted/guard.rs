@@ -50,6 +50,17 @@ impl BoardCipher for ClosingCipher {
     }
 }
 
+impl BoardAccess {
+    /// Whether [`WriteGuard::seal_alert`] has made `stored` from `text`, for `request_id`. It also answers after a withdrawal.
+    pub(crate) fn is_sealed_alert(&self, stored: &str, request_id: &str, text: &str) -> bool {
+        NonceSource::new(&self.seed, Some(request_id)).has_sealed(
+            stored,
+            ["", "text"],
+            ValueRef::Text(text.as_bytes()),
+        )
+    }
+}
+
 impl WriteGuard {
     pub(crate) fn new(
         access: &BoardAccess,
