@@ -370,6 +370,7 @@ impl Components {
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
         inputs.hub.lock_scheduler().is_gateway = inputs.state.role().is_gateway();
         self.offered_boards.get_or_insert_with(|| inputs.state.directory().unshared_boards().clone());
+        channel.poll_buckets()?;
         if self.alerts.poll_records(&self.serve, inputs, peer, channel)
             || !self.notices.poll_notices(inputs, peer, channel)
         {
@@ -617,7 +618,9 @@ impl Components {
             && self.lexicons.is_settled()
             && channel.postponed_notices.is_empty()
             && self.movers.is_settled();
-        channel.send_remaining_rows(is_synced && self.serve.is_idle(), inputs);
+        if is_synced && self.serve.is_idle() {
+            channel.send_remaining_rows(self.serve.count_served_streams(), inputs);
+        }
         if is_synced
             && !channel.bounds.has_unsent_rows()
             && channel.lifecycle.apply_event(LifecycleEvent::RequestsFinished)

@@ -1,8 +1,8 @@
 //! Wall clocks that are wrong, or were.
 
-use ridgesync_core::Dot;
 use ridgesync_core::items::{Value, find_wall_s};
 use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Dot, SessionConfig};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -396,4 +396,35 @@ fn rows_that_change_faster_than_short_windows_carry_them_do_not_stall_a_catch_up
         create_future_tasks_on(fleet, (0, 'Z'), (index + 3) * 1_000..(index + 4) * 1_000);
         fleet.run_meeting(0, ARCHIVE, false);
     });
+}
+
+#[test]
+fn requested_rows_leave_in_short_writes() {
+    let mut network = create_network_with_future_tasks();
+    network.dial_archive(2);
+    let link = network.complete_meetings().remove(0);
+    assert!(link.byte_count > 24_000, "{}", link.byte_count);
+    assert!(link.max_write_length < 2_000, "{}", link.max_write_length);
+}
+
+#[test]
+fn declined_rows_follow_the_relay_data_of_a_short_window() {
+    let (fast, relay, mate) = (0, 2, 3);
+    let mut fleet = create_fleet(&["XYWZ", "*", "Y", "W"]);
+    fleet.meet_all();
+    fleet.run_meeting(relay, mate, true);
+    create_future_tasks_on(&mut fleet, (fast, 'Z'), 0..3_000);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.relay = true;
+    let is_relayed = (3..15).any(|index| {
+        let fleet = &mut network.fleet;
+        create_future_tasks_on(fleet, (fast, 'Z'), index * 1_000..(index + 1) * 1_000);
+        ["Y", "W"].into_iter().for_each(|board| _ = fleet.add(fast, board));
+        fleet.run_meeting(fast, ARCHIVE, false);
+        network.configure = |config| SessionConfig { is_metered: true, ..config };
+        network.interrupt_meeting([relay, ARCHIVE], 10_000);
+        network.fleet.run_meeting(mate, relay, true);
+        network.fleet.get_count(mate, 'W') > Some(0)
+    });
+    assert!(is_relayed);
 }

@@ -36,6 +36,8 @@ pub struct Link {
     pub latency_ms: u64,
     /// The bytes delivered in both directions.
     pub byte_count: usize,
+    /// The longest write of either side. A node puts up to 16 KiB of a write into one TLS record.
+    pub max_write_length: usize,
     /// Until then the listener sends only keep-alives.
     pub queued_until_ms: u64,
     /// Whether it delivers nothing.
@@ -111,6 +113,7 @@ impl Network {
             delayed: Default::default(),
             latency_ms: 0,
             byte_count: 0,
+            max_write_length: 0,
             queued_until_ms: 0,
             is_stalled: false,
             bytes_per_tick: (round_trip_ms < TICK_MS).then_some(WIFI_BYTES_PER_TICK),
@@ -158,6 +161,7 @@ impl Network {
                     }
                     let mut output = Some(Vec::new());
                     while let Some(bytes) = output {
+                        link.max_write_length = link.max_write_length.max(bytes.len());
                         link.delayed[1 - side].push_back((now.monotonic_ms + link.latency_ms, bytes));
                         apply_deliveries(replica, session.take_deliveries(), now).unwrap();
                         let store =

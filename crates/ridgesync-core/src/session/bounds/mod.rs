@@ -4,6 +4,8 @@
 
 pub(super) mod buckets;
 
+use std::collections::VecDeque;
+
 pub(super) use self::buckets::RowsMessage;
 use self::buckets::{Bucket, RowsDownload, RowsOffer, has_cached_download, list_cache_removals};
 use super::channel::{Channel, Inputs, Peer};
@@ -20,6 +22,9 @@ const MAX_UNOFFERED_ROW_COUNT: usize = 128;
 
 /// The most rows that an archive adds because they are ahead of its peer's clock only. Either clock may be the wrong one.
 const MAX_DISPUTED_ROW_COUNT: usize = 128;
+
+/// A write of buckets ends at this length, since a cut TLS record loses all of them.
+const BUCKET_WRITE_LENGTH: usize = 1 << 10;
 
 /// The bounds that each side has told the other.
 #[derive(Default)]
@@ -46,9 +51,17 @@ enum OfferState {
     /// There is none, or it has ended and statements have all rows.
     #[default]
     Closed,
-    Open(StampBounds),
+    /// The offered rows, and the indexes of the requested buckets that have not been sent.
+    Open(StampBounds, VecDeque<u8>),
     /// Statements have at most [`MAX_UNOFFERED_ROW_COUNT`] rows until this side has finished.
-    Declined,
+    Declined(Option<AwaitedAck>),
+}
+
+/// The acknowledgement that precedes the declined rows. The peer's next requests arrive with it.
+struct AwaitedAck {
+    offset: u64,
+    /// The number of streams that this side had served at `offset`.
+    stream_count: usize,
 }
 
 #[derive(Clone, PartialEq)]
@@ -66,7 +79,7 @@ impl BoundsExchange {
 
     /// Whether the first statement waits until the peer has downloaded its rows.
     pub fn has_open_offer(&self) -> bool {
-        matches!(self.offer, OfferState::Open(_))
+        matches!(self.offer, OfferState::Open(..))
     }
 }
 
@@ -90,11 +103,34 @@ impl Channel {
         !self.bounds.has_open_offer()
     }
 
-    /// Sends the rows that the peer has declined, if `is_finished`.
-    pub fn send_remaining_rows(&mut self, is_finished: bool, inputs: &Inputs<'_>) {
-        if is_finished && matches!(self.bounds.offer, OfferState::Declined) {
-            self.bounds.offer = OfferState::Closed;
-            self.send_bounds(inputs);
+    /// Sends the next requested buckets of this side's offer.
+    pub fn poll_buckets(&mut self) -> Result<(), SessionError> {
+        while self.output.len() < BUCKET_WRITE_LENGTH
+            && let OfferState::Open(bounds, indexes) = &mut self.bounds.offer
+            && let Some(index) = indexes.pop_front()
+        {
+            let bucket = Bucket::from_offered(bounds, index)?;
+            self.send(Message::BoundRows(RowsMessage::Bucket(bucket)));
+        }
+        Ok(())
+    }
+
+    /// Sends the rows that the peer has declined, once this side has finished and has served `stream_count` streams.
+    ///
+    /// Their message is long and cannot resume. So it starts a write, and follows a round trip without a further stream.
+    pub fn send_remaining_rows(&mut self, stream_count: usize, inputs: &Inputs<'_>) {
+        let OfferState::Declined(awaited) = &self.bounds.offer else { return };
+        match awaited.as_ref().filter(|awaited| awaited.stream_count == stream_count) {
+            None => {
+                self.send(Message::AckRequest(Vec::new()));
+                let awaited = AwaitedAck { offset: self.get_output_offset(), stream_count };
+                self.bounds.offer = OfferState::Declined(Some(awaited));
+            }
+            Some(awaited) if self.link.acked_bytes >= awaited.offset && self.output.is_empty() => {
+                self.bounds.offer = OfferState::Closed;
+                self.send_bounds(inputs);
+            }
+            Some(_) => {}
         }
     }
 
@@ -104,27 +140,22 @@ impl Channel {
         inputs: &Inputs<'_>,
     ) -> Result<(), SessionError> {
         let exchange = &mut self.bounds;
-        match (message, &exchange.offer, &mut exchange.download) {
+        match (message, &mut exchange.offer, &mut exchange.download) {
             (RowsMessage::Offer(offer), _, None) if exchange.received.is_none() => {
                 self.receive_offer(offer, inputs)?
             }
             (RowsMessage::Bucket(bucket), _, Some(download)) => {
                 self.deliveries.push(download.receive_bucket(bucket)?)
             }
-            (RowsMessage::Request(indexes), OfferState::Open(bounds), _) => {
-                let bounds = bounds.clone();
-                for index in indexes {
-                    self.send(Message::BoundRows(RowsMessage::Bucket(Bucket::from_offered(&bounds, index)?)));
-                }
-            }
-            (RowsMessage::Accepted, OfferState::Open(bounds), _) => {
+            (RowsMessage::Request(indexes), OfferState::Open(_, unsent), _) => unsent.extend(indexes),
+            (RowsMessage::Accepted, OfferState::Open(bounds, _), _) => {
                 // No statement has an empty cut, so the next one differs from this.
                 exchange.sent = Some(StatedBounds { bounds: bounds.clone(), cut: Some(DotSet::new()) });
                 exchange.offer = OfferState::Closed;
                 self.send_bounds(inputs);
             }
-            (RowsMessage::Declined, OfferState::Open(_), _) => {
-                exchange.offer = OfferState::Declined;
+            (RowsMessage::Declined, OfferState::Open(..), _) => {
+                exchange.offer = OfferState::Declined(None);
                 self.send_bounds(inputs);
             }
             _ => {
@@ -244,11 +275,11 @@ impl Channel {
         if state.role().is_archive() && disputed_count > MAX_DISPUTED_ROW_COUNT {
             bounds.fold_bounds_up_to(now.wall_s);
         }
-        let is_declined = matches!(self.bounds.offer, OfferState::Declined);
+        let is_declined = matches!(self.bounds.offer, OfferState::Declined(_));
         bounds.shrink_rows(if is_declined { MAX_UNOFFERED_ROW_COUNT } else { MAX_ROW_COUNT });
         if self.bounds.sent.is_none() && !is_declined && bounds.clone().shrink_rows(MAX_UNOFFERED_ROW_COUNT) {
             self.send(Message::BoundRows(RowsMessage::Offer(RowsOffer::new(cut, &bounds))));
-            self.bounds.offer = OfferState::Open(bounds);
+            self.bounds.offer = OfferState::Open(bounds, VecDeque::new());
             return;
         }
         // A repaired cut costs bytes, and matters only if the floor would date every moved task.

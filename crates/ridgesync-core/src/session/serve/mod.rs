@@ -81,6 +81,11 @@ impl Serve {
         self.replies.is_empty()
     }
 
+    /// The number of streams that have written in this session.
+    pub fn count_served_streams(&self) -> usize {
+        self.written_lengths.len()
+    }
+
     /// Whether a request on the peer's active boards is open.
     pub fn is_catch_up_open(&self) -> bool {
         self.replies.contains_key(&ACTIVE)
