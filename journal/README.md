@@ -350,6 +350,7 @@ Each has a file of its own.
 - [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
 - [A returned snapshot misjudged which commit was the retry](bugs/0.7/returned-snapshot-misjudges-retry.md)
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
+- [`assignment set` printed "Saved" for a used request id](bugs/0.7/reused-request-id-of-assignment.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
 - [A search missed an attachment's name](bugs/0.7/search-omits-shown-attachment-name.md)

@@ -7,6 +7,7 @@ use ridgesync::http::client::Client;
 use ridgesync::http::types::AssignmentRequest;
 use serde_json::json;
 
+use super::transaction::print_earlier_commit;
 use crate::directory::{Directory, format_state};
 use crate::output::{Output, format_list, print_warning};
 
@@ -65,6 +66,9 @@ pub fn run_assignment_command(arguments: AssignmentArguments, client: &Client, o
     };
     let change_assignment =
         |arguments: ChangeArguments, build_request: fn(Vec<BoardId>) -> AssignmentRequest| {
+            if print_earlier_commit(arguments.request_id.as_deref(), client, output)? {
+                return Ok(());
+            }
             let crew = directory.resolve_active_board(&arguments.crew)?;
             let request = AssignmentRequest {
                 request_id: arguments.request_id,

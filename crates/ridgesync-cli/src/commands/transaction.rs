@@ -89,12 +89,8 @@ impl CommitOptions {
         output: Output,
         build_operations: impl FnOnce(&Directory) -> Result<Vec<Operation>>,
     ) -> Result<()> {
-        if let Some(request_id) = &self.request_id
-            && let Some(RequestOutcome::Committed { id }) = client.find_request(request_id)?
-        {
-            return output.print(&json!({ "id": id.to_string() }), || {
-                format!("Transaction {id} was already saved with --request-id {request_id:?}. Nothing was written.")
-            });
+        if print_earlier_commit(self.request_id.as_deref(), client, output)? {
+            return Ok(());
         }
         let directory = &Directory::load(client)?;
         let operations = &build_operations(directory)?;
@@ -124,6 +120,16 @@ impl CommitOptions {
             lines.fold(format!("Saved transaction {id}:"), |text, line| text + "\n  " + &line)
         })
     }
+}
+
+/// Prints the transaction that `request_id` has committed, and returns whether there is one.
+pub fn print_earlier_commit(request_id: Option<&str>, client: &Client, output: Output) -> Result<bool> {
+    let Some(request_id) = request_id else { return Ok(false) };
+    let Some(RequestOutcome::Committed { id }) = client.find_request(request_id)? else { return Ok(false) };
+    output.print(&json!({ "id": id.to_string() }), || {
+        format!("Transaction {id} was already saved with --request-id {request_id:?}. Nothing was written.")
+    })?;
+    Ok(true)
 }
 
 pub fn move_task(arguments: MoveArguments, client: &Client, output: Output) -> Result<()> {
