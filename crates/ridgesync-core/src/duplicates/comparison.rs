@@ -22,16 +22,10 @@ enum Argument<'a> {
 
 /// Whether the whole entries `left` and `right` write the same values to the same ids, and either on the same boards or to the
 /// same items. Between two commits, another item can take an id, and a task can move.
-/// `normalize_board` gives all boards of a repeated creation one id.
-pub(crate) fn is_same_request(
-    left: EntryRef<'_>,
-    right: EntryRef<'_>,
-    normalize_board: &impl Fn(BoardId) -> BoardId,
-) -> bool {
-    let collect_boards =
-        |entry: EntryRef<'_>| BTreeSet::from_iter(entry.slices().map(|(board, _)| normalize_board(board)));
-    collect_arguments(left, normalize_board) == collect_arguments(right, normalize_board)
-        && (collect_boards(left) == collect_boards(right)
+pub(crate) fn is_same_request(left: EntryRef<'_>, right: EntryRef<'_>) -> bool {
+    let has_same_boards = left.slices().map(|(board, _)| board).eq(right.slices().map(|(board, _)| board));
+    collect_arguments(left) == collect_arguments(right)
+        && (has_same_boards
             || Some(collect_items(left))
                 .is_some_and(|items| !items.is_empty() && items == collect_items(right)))
 }
@@ -42,7 +36,7 @@ pub(crate) fn may_come_from(entry: EntryRef<'_>, operations: &[Operation]) -> bo
     for operation in operations {
         operations_by_stem.entry(find_stem(operation.target().1.as_bytes())).or_default().push(operation);
     }
-    collect_arguments(entry, &|board| board).iter().all(|(stem, argument)| {
+    collect_arguments(entry).iter().all(|(stem, argument)| {
         match operations_by_stem.get(stem).map(Vec::as_slice) {
             Some([operation]) => may_cause(operation, argument),
             // The entry has the combined effect of several operations.
@@ -91,13 +85,10 @@ fn collect_items(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Birth, BoardId)> {
 }
 
 /// The arguments of `entry`, each with its item id.
-fn collect_arguments<'a>(
-    entry: EntryRef<'a>,
-    normalize_board: &impl Fn(BoardId) -> BoardId,
-) -> BTreeSet<(&'a [u8], Argument<'a>)> {
+fn collect_arguments(entry: EntryRef<'_>) -> BTreeSet<(&[u8], Argument<'_>)> {
     let mut arguments = BTreeSet::new();
     for (board, operation) in list_operations(entry) {
-        let listed = list_arguments(normalize_board(board), &operation, operation.get_stamp(entry.stamp));
+        let listed = list_arguments(board, &operation, operation.get_stamp(entry.stamp));
         let stem = find_stem(operation.item);
         arguments.extend(listed.into_iter().map(|argument| (stem, argument)));
     }

@@ -256,10 +256,6 @@ fn compare_copies(
     retries: &mut BTreeSet<Dot>,
 ) -> Result<Option<Vec<RequestCopy>>, StoreError> {
     let mut copies = Vec::new();
-    let normalize_board = |board: BoardId| {
-        let pairs = staging.state.notices().list_duplicate_boards();
-        pairs.filter(|pair| pair.contains(&board)).flatten().min().unwrap_or(board)
-    };
     staging.store.scan_dots(others, &mut |other| {
         let identities = entry.get_request_identity().zip(other.get_request_identity());
         // The placeholder of a written-off entry has no stamp. The entry of a board's creation has nothing to exclude.
@@ -267,7 +263,7 @@ fn compare_copies(
             && other.slices().any(|(_, slice)| !slice.is_empty())
             && !identities.is_some_and(|(own, other)| own.differs_from(other))
             && other.stamp != Stamp::default()
-            && (!entry.is_whole() || is_same_request(entry, other, &normalize_board))
+            && (!entry.is_whole() || is_same_request(entry, other))
         {
             copies.push(other.to_entry());
         }
