@@ -56,16 +56,6 @@ impl<'a> Register<'a> {
         Self { name, stamp, address: Address { stamp: arrival, board }, value: Some(value) }
     }
 
-    /// The register with the sealed values of both, if only those would decide between them.
-    fn join_tied(self, other: Self) -> Option<Self> {
-        let (Some(ValueRef::Text(left)), Some(ValueRef::Text(right))) = (self.value, other.value) else {
-            return None;
-        };
-        let is_tied = (self.stamp, self.address) == (other.stamp, other.address);
-        let joined = is_tied.then(|| super::sealed_text::join_sealed_texts(left, right))??;
-        Some(Self { stamp: self.stamp.max_version(other.stamp), value: Some(ValueRef::Text(joined)), ..self })
-    }
-
     /// The greater rank wins. An address with stamp 0 records no transfer, so it never removes a value. A substitute
     /// ranks below the value that it stands for. Otherwise the dots decide only between equal registers, so that all holders
     /// keep the same one.
@@ -157,7 +147,7 @@ impl<'a> Content<'a> {
     /// Returns whether `register` wins.
     #[inline]
     fn merge_register(&mut self, board: BoardId, register: Register<'a>) -> bool {
-        let name = register.name;
+        let Register { name, stamp, address, value } = register;
         let field_index = self.fields.binary_search_by(|field| compare_names(field.name, name));
         let absent_index = self.absent.binary_search_by(|field| compare_names(field.name, name));
         let current = match (field_index, absent_index) {
@@ -165,11 +155,9 @@ impl<'a> Content<'a> {
             (_, Ok(index)) => Some(self.absent[index].into()),
             _ => None,
         };
-        let register = current.and_then(|current| current.join_tied(register)).unwrap_or(register);
         if current.is_some_and(|current| current.rank() >= register.rank()) {
             return false;
         }
-        let Register { stamp, address, value, .. } = register;
         let field = value.map(|value| StampedField { name, stamp, arrival: address.stamp, value });
         replace_element(&mut self.fields, field_index, field);
         let absent = value.is_none().then_some(AbsentField { name, stamp, address });

@@ -127,13 +127,6 @@ impl GroupCipher {
 
     /// Returns `None` unless `text` is a value that keys of this cipher have sealed. The result borrows `buffer`.
     pub fn open_value<'a>(&self, text: &[u8], buffer: &'a mut Vec<u8>) -> Option<ValueRef<'a>> {
-        let greatest = text.split(|&byte| byte == b',').max_by(|left, right| {
-            self.open_part(left, &mut Vec::new()).cmp(&self.open_part(right, &mut Vec::new()))
-        })?;
-        self.open_part(greatest, buffer)
-    }
-
-    fn open_part<'a>(&self, text: &[u8], buffer: &'a mut Vec<u8>) -> Option<ValueRef<'a>> {
         buffer.clear();
         BASE64.decode_vec(text.strip_prefix(PREFIX.as_bytes())?, buffer).ok()?;
         let key_count = usize::from(*buffer.get(HEADER_START_LENGTH - 1)?);
