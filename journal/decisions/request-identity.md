@@ -58,6 +58,31 @@ keeps the fourth fault, and by the format 4,000 tablets that each create five bo
 
 **Withdrawn.** An id that is a function of its request cannot be consecutive with the others. A third attempt first needs sets of boards whose cost does not depend on that, such as directories that peers compare by digests.
 
+### Comparing duplicate boards as equal
+
+A request that names the id of a repeated creation [counts twice](../bugs/0.7/retry-on-duplicate-board-draws-twice.md). Commit `2ccfa3c4` gave the boards of a `DuplicateBoards` notice one id in `is_same_request`, so the retry became void.
+That passed the case, and did not change `safety/both_boards_of_repeated_creation_get_writes`. Each row ran once on real nodes, with a draw of 3 from 40 in the request. The source had 34 without the change, and 37 with it.
+
+| request | then, on the second board | without the change | with it |
+|---|---|---|---|
+| Moves a task to the new board | Nothing | The task is on the board of the later move. | It is on the first board, whose id the restored client does not have. |
+| The same | An edit, a move or a delete, and all meet an archive | They count. | They count. |
+| The same | An edit, and only the crew meets | The tablet shows the edit. | **No device shows it.** The second board is empty, and a holder of the first has the old value. The edit returns once a device stores both boards. |
+| Creates a task there | An edit | Each board has the task. | The same |
+| Creates a supply of 3 there | A draw of 1 | The boards have 3 and 2. | They have 3 and **-1**, also on the archive. |
+
+I had expected the task's edit to be lost for good. The repair of orphans saves it, but a tablet that knows of an archive leaves that to the archive. A supply cannot follow: a `Redirection` changes an operation's birth, and never its board.
+
+**Withdrawn.** A void copy is harmless only if the copy that counts has put the same items where the client looks for them. Three variants were rejected on paper:
+
+| variant | why not |
+|---|---|
+| Only the destinations of moves compare as equal | It avoids the last row. It keeps the first and the third, and a request that creates an item still draws twice. |
+| The later copy counts | The client keeps its task, but the same rows then hit the holders of the first board, and the retry overwrites later edits. |
+| Only the retry's additions are void | No item vanishes. But a transfer to a new supply then gives 37 + 3 + 3, the retry still overwrites edits, and a partly void entry is a new kind of exclusion in snapshots, write-offs and the history. |
+
+An exact fix must make the two boards one, so the two open cases have one cause.
+
 ## Left
 
 - **The retry of a tablet that is then lost** counted twice until an archive had both commits. [Each holder now compares them](../bugs/0.7/retry-of-lost-tablet-counts-twice.md), unless it has one only trimmed or inside a snapshot.
