@@ -208,6 +208,7 @@ Each has a file of its own.
 - [An archive overflowed its stack on the request of a tablet without an active board](bugs/0.7/archive-replans-without-end.md)
 - [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
 - [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
+- [A file that confirmed an attachment had "nothing new"](bugs/0.7/attachment-confirmation-called-redundant.md)
 - [`attachment add` replaced an earlier file with the same name](bugs/0.7/attachment-replaces-file-with-same-name.md)
 - [An attachment without room was reported as not offered](bugs/0.7/attachment-without-room-seems-unoffered.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
@@ -220,7 +221,7 @@ Each has a file of its own.
 - [An unread standard error stopped the node](bugs/0.7/blocked-log-blocks-writes.md)
 - [Tablets behind relays stayed blocked without end](bugs/0.7/blocked-tablets-wait-without-end.md)
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
-- [The rows of the stamp bounds fill short windows](bugs/0.7/bound-rows-fill-short-windows.md)
+- [The rows of the stamp bounds filled short windows](bugs/0.7/bound-rows-fill-short-windows.md)
 - [A bound with a leading zero omitted text](bugs/0.7/bound-with-leading-zero.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
@@ -293,6 +294,7 @@ Each has a file of its own.
 - [An edit on a hot board carries a vector](bugs/0.7/hot-board-edit-carries-vector.md)
 - [The manifest admitted releases of `imbl` whose `OrdMap::diff` skips changes](bugs/0.7/imbl-admits-broken-releases.md)
 - [A new bundle was called old, and an export omitted assignments silently](bugs/0.7/import-and-export-messages.md)
+- [An import created a board from a row of dashes](bugs/0.7/import-creates-board-from-dashes.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
 - [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)

@@ -44,7 +44,7 @@ pub struct AlertInfo {
 
 #[uniffi::export]
 impl Node {
-    /// Sends `text` to the holders of `boards`, before all other data, and returns after it is synced to disk. A repeated
+    /// Sends `text` to the holders of `boards`, ahead of transactions, and returns after it is synced to disk. A repeated
     /// `request_id` writes nothing. It returns the first alert, or fails if that has other `boards` or `text`.
     #[uniffi::method(default(request_id = None))]
     pub fn send_alert(

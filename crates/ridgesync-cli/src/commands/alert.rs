@@ -20,7 +20,7 @@ pub struct AlertArguments {
 
 #[derive(clap::Subcommand)]
 enum AlertCommand {
-    /// Send a short message that reaches the holders of some boards before all other data
+    /// Send a short message that reaches the holders of some boards ahead of transactions
     Send {
         /// The message, at most 1,024 bytes
         text: String,

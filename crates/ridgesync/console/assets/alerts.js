@@ -190,7 +190,7 @@ function openAlertForm() {
   const findChoices = async (/** @type {string} */ search) =>
     labelBoards(await listBoards({ replicated_only: true, search }));
   const picker = createChecklist("Search: Board", findChoices, "No board of this device matches.");
-  const hint = createParagraph("It travels before all other data, to every device that stores one of these boards.");
+  const hint = createParagraph("It travels ahead of edits, to every device that stores one of these boards.");
   openWriteForm(
     "Send an alert",
     [createElement("label", {}, "Message", text), hint, picker.element],

@@ -124,13 +124,14 @@ impl PendingAttachments {
         Ok(Self { manifest, spools, taken_count })
     }
 
-    /// Returns how many attachments are new, how many do not fit, and the ids of the requests of `signer` that `device` can answer.
+    /// Returns how many attachments are new, how many do not fit, whether one has become archived, and the ids of the requests
+    /// of `signer` that `device` can answer.
     pub fn store_attachments(
         self,
         store: &Attachments,
         device: DeviceId,
         signer: &DeviceInfo,
-    ) -> (u64, u64, Vec<String>) {
+    ) -> (u64, u64, bool, Vec<String>) {
         let Self { manifest, spools, taken_count } = self;
         let (is_own_file, mut stored_ids) = (signer.device == device, Vec::new());
         for mut spool in spools {
@@ -142,6 +143,15 @@ impl PendingAttachments {
         }
         // A later one can have evicted an earlier one.
         let stored_count = stored_ids.iter().filter_map(|id| store.find_offer(*id)).count() as u64;
+        let count_archived_copies = || {
+            let copies = manifest
+                .offers
+                .iter()
+                .chain(&manifest.archived)
+                .filter_map(|offer| store.find_offer(offer.id));
+            copies.filter(|copy| copy.is_archived).count()
+        };
+        let earlier_archived_count = count_archived_copies();
         for &offer in &manifest.offers {
             store.record_offered_length(offer);
             if store.is_archive() {
@@ -151,7 +161,8 @@ impl PendingAttachments {
             }
         }
         manifest.archived.iter().for_each(|offer| store.record_holder(*offer));
+        let has_confirmation = count_archived_copies() > earlier_archived_count;
         let answerable_ids = if is_own_file { Vec::new() } else { manifest.receive_requests(store, signer) };
-        (stored_count, taken_count.saturating_sub(stored_count), answerable_ids)
+        (stored_count, taken_count.saturating_sub(stored_count), has_confirmation, answerable_ids)
     }
 }

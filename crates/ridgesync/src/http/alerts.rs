@@ -67,7 +67,7 @@ pub struct AlertsQuery {
     pub follow: bool,
 }
 
-/// Sends an alert, which travels before all other data. Responds after it is synced to disk.
+/// Sends an alert, which travels ahead of transactions. Responds after it is synced to disk.
 #[utoipa::path(
     post, path = "/v1/alerts", request_body = AlertRequest, responses((status = OK, body = AlertResponse))
 )]

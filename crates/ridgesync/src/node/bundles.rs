@@ -77,7 +77,7 @@ impl Node {
         self.use_attachments(move |store| {
             let (outcome, contents) =
                 (import.describe_outcome(&view), summarize_bundle(import.contents, &attachments.manifest));
-            let (new_attachment_count, refused_attachment_count, reply_attachments) =
+            let (new_attachment_count, refused_attachment_count, has_confirmation, reply_attachments) =
                 attachments.store_attachments(store, device, &signer);
             Ok(BundleReport {
                 device_name: signer.name,
@@ -88,7 +88,9 @@ impl Node {
                 refused_attachment_count,
                 reply_attachments,
                 reply_to: hex::encode(import.reply_target.encode()),
-                is_redundant: outcome.is_redundant && new_attachment_count + refused_attachment_count == 0,
+                is_redundant: outcome.is_redundant
+                    && new_attachment_count + refused_attachment_count == 0
+                    && !has_confirmation,
                 new_transaction_count: outcome.stored_count,
                 refused_transaction_count: outcome.refused_count,
                 new_alert_count: outcome.new_alert_count,

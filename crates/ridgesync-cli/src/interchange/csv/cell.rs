@@ -8,6 +8,7 @@ use ridgesync::text::compose_text;
 
 use super::formula::{escape_inner_formulas, has_inner_formula, starts_formula, unescape_inner_formulas};
 use super::number::is_number;
+use super::rules::is_rule;
 use super::tags::is_tag;
 use super::total_labels::has_total_word;
 
@@ -50,13 +51,14 @@ pub fn escape_text(text: &str) -> Cow<'_, str> {
     if needs_escape(text) { format_literal(text).into() } else { text.into() }
 }
 
-/// Like [`escape_text`], and keeps the row of `text` from being read as a row of totals or tags.
+/// Like [`escape_text`], and keeps the row of `text` from being read as a row of totals, tags or dashes.
 pub fn escape_label(text: &str) -> Cow<'_, str> {
     if is_label(text) { format_literal(text).into() } else { escape_text(text) }
 }
 
 fn is_label(text: &str) -> bool {
-    has_total_word(text) || is_tag(text.trim_start_matches('\''))
+    let unescaped = text.trim_start_matches('\'');
+    has_total_word(text) || is_tag(unescaped) || is_rule(unescaped)
 }
 
 /// Puts an apostrophe before `text` and before each formula in it.

@@ -10,6 +10,7 @@ mod number;
 mod options;
 mod read;
 mod records;
+mod rules;
 mod table;
 mod tags;
 mod total_labels;

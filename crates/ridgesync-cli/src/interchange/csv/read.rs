@@ -12,6 +12,7 @@ use super::header::ColumnType;
 use super::number::may_be_rounded_identifier;
 use super::options::CsvOptions;
 use super::records::{Record, split_line};
+use super::rules::is_rule_row;
 use super::table::{Table, find_table};
 use super::tags::is_tag_row;
 use super::totals::{RowKind, Totals};
@@ -66,18 +67,24 @@ fn read_table(
     let are_names_equal = if options.may_be_export { str::eq } else { str::eq_ignore_ascii_case };
     let (mut min_cell_count, mut totals, mut row_kinds) =
         (usize::MAX, Totals::new(options.totals), HashMap::new());
-    let (mut previous_record, mut follows_header, mut tag_lines) = (None, true, HashSet::new());
+    let (mut previous_record, mut follows_header, mut ignored_lines) = (None, true, HashSet::new());
     for record in table.records.clone() {
         let record = record?;
         if table.is_repeated_header(&record) {
             follows_header = true;
             continue;
         }
+        if follows_header && is_rule_row(&record) {
+            let message = "a row of dashes is ignored. If it is an item, put an apostrophe before its id";
+            sink.warn(message, record.line, &table.format_record(&record));
+            ignored_lines.insert(record.line);
+            continue;
+        }
         if std::mem::take(&mut follows_header) && is_tag_row(&record, &table, options.tags)? {
             let message =
                 "a row of column tags is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
-            tag_lines.insert(record.line);
+            ignored_lines.insert(record.line);
             continue;
         }
         ensure!(
@@ -123,7 +130,7 @@ fn read_table(
         if kind == Some(&RowKind::Total) {
             let message = "a row of totals is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
-        } else if !table.is_repeated_header(&record) && !tag_lines.contains(&record.line) {
+        } else if !table.is_repeated_header(&record) && !ignored_lines.contains(&record.line) {
             if kind == Some(&RowKind::LabeledItem) {
                 let message = "this row looks like a row of totals, and is imported as an item";
                 sink.warn(message, record.line, &table.format_record(&record));
