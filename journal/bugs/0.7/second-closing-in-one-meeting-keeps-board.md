@@ -8,6 +8,8 @@
 
 **Fix.** A board that is kept since it was first shown closed records the stamp of that closing. A later reopening in the board's label then counts as having shown it open.
 
+A later tester showed that a board which was kept since 0.6.0 had no such stamp. It now takes that of the flushed board (`progress/upgraded_tablet_keeps_board_after_second_closing`).
+
 **Left.** A state transfer brings only the second closing, which the tablet cannot tell from a concurrent one. It then keeps the board, which is the safe side. `progress/second_closing_in_state_transfer_keeps_board` is its expected failure.
 
 **Test.** `progress/second_closing_in_one_meeting_keeps_board`.

@@ -9,7 +9,7 @@
 **Fix.** That delete has the fields and deltas of an update as its extension, and then also an incarnation. The codec has an eighth kind of operation for it, so other deletes keep their bytes.
 The comparison of repeated requests still ignores the writes of a delete, since the first commit can be from 0.6.0.
 
-**Left.** What earlier releases have committed stays without those writes. A transaction that creates and deletes one item has no effect at all, as for a task.
+**Left.** What earlier releases have committed stays without those writes, which no device has stored (`safety/released_supply_delete_lacks_own_writes`, an expected failure). A transaction that creates and deletes one item has no effect at all, as for a task.
 
 **Test.** `safety/supply_delete_drops_own_writes`.
 
