@@ -2,7 +2,7 @@
 
 > Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out.
 
-[Results](../../docs/results.md) has the medians and the commands. Cells here list runs 1, 2 and 3. The releases alternated, starting with 0.5.0, on a 32-core AMD EPYC virtual machine that ran nothing else.
+[Another entry](pre-0.7-results.md) has the medians and the commands. Cells here list runs 1, 2 and 3. The releases alternated, starting with 0.5.0, on a 32-core AMD EPYC virtual machine that ran nothing else.
 
 ## Method
 
