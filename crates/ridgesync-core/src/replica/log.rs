@@ -146,9 +146,7 @@ pub fn append_tagged_entry(
     let heads = staging.state.visibility().dependencies().union(&waiting);
     let entries = [create_entry(&staging.state, (dot, stamp), tags, &heads, slices)];
     staging.store.put_entries(&entries)?;
-    if waiting.is_empty() {
-        mirror_board_heads(staging, &entries[0]);
-    }
+    mirror_board_heads(staging, &entries[0])?;
     staging.record(if waiting.is_empty() {
         VisibilityEvent::Committed(dot)
     } else {
@@ -178,7 +176,7 @@ pub fn append_entries(
         |((stamp, slices), dot)| create_entry(&staging.state, (dot, *stamp), [], &take(&mut heads), slices),
     ));
     staging.store.put_entries(&appended)?;
-    mirror_board_heads(staging, &appended[0]);
+    mirror_board_heads(staging, &appended[0])?;
     let last = first.sequence + (appended.len() as u32 - 1);
     staging.record(VisibilityEvent::CommittedRange(DotRange { last, ..first.into() }))?;
     // The next writer takes the entries for which this one has no sequence number.

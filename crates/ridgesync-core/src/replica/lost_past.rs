@@ -6,12 +6,14 @@
 
 use std::collections::BTreeMap;
 
+use imbl::OrdMap;
+
 use super::Replica;
 use super::staging::Staging;
 use crate::state::{CommitHeads, RecoveryRecord, RecoveryState};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::types::serialization::serialize;
-use crate::{BoardId, Dot, Entry};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry};
 
 /// The key of the [`RequiredDots`] of the last recovery in [`Table::Requests`], which has a second copy. It is no `request_id`.
 const REQUIRED_DOTS_KEY: &[u8] = &[0xf8];
@@ -30,15 +32,31 @@ impl<S: Store> Replica<S> {
     }
 }
 
-/// Call it before the new own `entry` enters the visible cut.
-pub fn mirror_board_heads(staging: &mut Staging<impl Store>, entry: &Entry) {
+/// Call it before the new own `entry` is shown.
+pub fn mirror_board_heads(staging: &mut Staging<impl Store>, entry: &Entry) -> Result<(), StoreError> {
     let has_dependencies = entry.as_ref().dependencies().next().is_some();
     if has_dependencies && staging.state.role().is_tablet() && staging.store.is_persistent() {
-        let heads = CommitHeads { dot: entry.dot, boards: staging.state.visibility().board_heads().clone() };
+        let heads = CommitHeads { dot: entry.dot, boards: collect_board_heads(staging)? };
         let record = RecoveryRecord::BoardHeads(heads.create_record(&staging.mirrored_heads));
         staging.store.mirror_state(vec![serialize(&record)]);
         staging.mirrored_heads = heads;
     }
+    Ok(())
+}
+
+/// The heads of the next commit's causal past on each board for which they are known. That of a detached commit includes the
+/// [`RequiredDots`].
+fn collect_board_heads(staging: &Staging<impl Store>) -> Result<OrdMap<BoardId, DotSet>, StoreError> {
+    let state = &staging.state;
+    if state.find_waiting_own_dots().is_empty() {
+        return Ok(state.visibility().board_heads().clone());
+    }
+    let Some(required) = read_required_dots(staging)? else { return Ok(OrdMap::new()) };
+    let boards = state.visibility().board_heads().iter().filter_map(|(&board, heads)| {
+        let dots = get_required_dots(&required, board, state.device())?;
+        Some((board, heads.union(&DotSet::from_prefixes(dots.iter().copied()))))
+    });
+    Ok(boards.collect())
 }
 
 /// Stages what each board lacks at the end of a recovery from `copy`, if an own transaction is not visible.
@@ -48,13 +66,14 @@ pub fn record_lost_past(staging: &mut Staging<impl Store>, copy: &RecoveryState)
     if waiting.is_empty() {
         return Ok(());
     }
-    let shown = state.visible().union(state.visibility().detached_dots());
     let (mut latest, mut written) = (None, BTreeMap::new());
     staging.store.scan_dots(
-        &state.whole().select_device(state.device()).difference(&shown),
+        &state.whole().select_device(state.device()).difference(state.visible()),
         &mut |entry| {
             latest = latest.max(entry.dependencies().next().map(|_| (entry.stamp, entry.dot)));
-            written.extend(entry.slices().map(|(board, _)| ((board, entry.dot.writer), entry.dot)));
+            if !state.visibility().detached_dots().contains(entry.dot) {
+                written.extend(entry.slices().map(|(board, _)| ((board, entry.dot.writer), entry.dot)));
+            }
         },
     )?;
     let mut required = latest.map(|(_, dot)| copy.commit_heads.list_heads_before(dot)).unwrap_or_default();
@@ -79,10 +98,19 @@ pub fn find_incomplete_board(
     if state.find_waiting_own_dots().is_empty() {
         return Ok(None);
     }
-    let Some(bytes) = staging.store.get_value(Table::Requests, REQUIRED_DOTS_KEY)? else { return Ok(None) };
-    let required: RequiredDots = postcard::from_bytes(&bytes).map_err(describe_damage)?;
-    Ok(boards.find(|board| match required.get(board) {
-        Some(dots) => !dots.iter().all(|dot| state.visible().contains(*dot)),
-        None => board.creator() != state.device(),
+    let Some(required) = read_required_dots(staging)? else { return Ok(None) };
+    Ok(boards.find(|board| {
+        get_required_dots(&required, *board, state.device())
+            .is_none_or(|dots| !dots.iter().all(|dot| state.visible().contains(*dot)))
     }))
+}
+
+fn read_required_dots(staging: &Staging<impl Store>) -> Result<Option<RequiredDots>, StoreError> {
+    let bytes = staging.store.get_value(Table::Requests, REQUIRED_DOTS_KEY)?;
+    bytes.map(|bytes| postcard::from_bytes(&bytes).map_err(describe_damage)).transpose()
+}
+
+/// Returns `None` if `board` needs all recovered transactions of the tablet `device`.
+fn get_required_dots(required: &RequiredDots, board: BoardId, device: DeviceId) -> Option<&[Dot]> {
+    required.get(&board).map(Vec::as_slice).or((board.creator() == device).then_some(&[]))
 }

@@ -24,6 +24,7 @@ mod private_boards;
 mod recovery;
 mod reports;
 mod requests;
+mod returned_entries;
 mod sharing;
 mod staging;
 mod tasks;
@@ -36,6 +37,7 @@ pub use self::local_writes::MAX_REPLICA_SET_SIZE;
 use self::log::forget_entries;
 pub use self::precondition::Precondition;
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
+use self::returned_entries::record_returned_dots;
 use self::staging::Staging;
 use self::staging::author::Author;
 use self::tasks::Tasks;
@@ -206,6 +208,7 @@ impl<S: Store> Replica<S> {
             }
             staging.record_upgrade()?;
             tasks.run_before_flush(staging)?;
+            record_returned_dots(staging)?;
             staging.write_changes().map(|()| true)
         })?;
         let result =

@@ -9,6 +9,7 @@ use super::alerts::recover_alerts;
 use super::log::{append_entry, finish_removal, replace_written_off, store_entries};
 use super::lost_past::record_lost_past;
 use super::reports::recover_contacts;
+use super::returned_entries::read_returned_dots;
 use super::staging::Staging;
 use super::staging::author::Author;
 use super::tasks::closed_boards::update_closing;
@@ -164,7 +165,10 @@ pub fn recover_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry
         .collect();
     let has_client_write =
         |entry: &&Entry| entry.as_ref().slices().any(|(_, slice)| slice_item_ids(slice).next().is_some());
-    let transactions = own.filter(has_client_write).map(|entry| entry.dot).collect();
+    let mut transactions: DotSet = own.filter(has_client_write).map(|entry| entry.dot).collect();
+    if !transactions.is_empty() {
+        transactions = transactions.difference(&read_returned_dots(staging)?);
+    }
     store_entries(staging, entries)?;
     staging.record(VisibilityEvent::TransactionsRecovered(transactions))?;
     let Some(&(latest_stamp, _)) = commit_order.last() else { return Ok(()) };

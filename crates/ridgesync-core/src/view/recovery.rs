@@ -23,7 +23,8 @@ impl View {
     /// Whether this view, which a recovery has produced, lacks an entry or a board of its replica set that `shown` had.
     pub fn is_behind(&self, shown: &View) -> bool {
         let (state, shown) = (&self.0, &shown.0);
-        !shown.visible().is_subset(state.visible())
+        let added_commits = shown.visibility().detached_dots().difference(state.visibility().detached_dots());
+        !shown.visible().union(&added_commits).is_subset(state.visible())
             || !shown.active().intersection(state.joining()).is_empty()
     }
 
