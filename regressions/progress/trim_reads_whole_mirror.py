@@ -1,5 +1,5 @@
-"""Expected: the store's memory does not depend on the size of the log (S6). Open: once an archive has a tablet's
-backlog, the tablet's peak memory is as large as that. In the control no archive gets the backlog.
+"""Expected: the store's memory does not depend on the size of the log (S6). A faulty build reads a tablet's
+whole backlog to select its upload, or to trim its mirror. In the control no archive gets the backlog.
 """
 
 import re

@@ -2,17 +2,20 @@
 
 use super::channel::{Channel, Inputs};
 use super::config::SessionError;
-use super::frames::{EntryReader, EntryWriter, is_large};
+use super::frames::{EntryReader, EntryWriter, LARGE_VALUE_LENGTH};
 use super::serve::Source;
 use super::streams::UPLOAD;
 use super::wire::Response;
 use crate::codec::References;
 use crate::store::peer_cache::CacheKey;
 use crate::store::{StoreError, StoreReader};
-use crate::{DotSet, Entry, ProtocolPath};
+use crate::{Dot, DotSet, Entry, ProtocolPath, Stamp};
 
 /// The most entries of an upload. The archive asks for more.
 const MAX_UPLOAD_COUNT: u64 = 32_768;
+
+/// The most bytes of bodies in an upload, which stay in memory until they are sent. The archive asks for more.
+const MAX_UPLOAD_LENGTH: usize = 16 << 20;
 
 /// On an uplink, all unarchived entries of the request's cut go ahead if their bodies have at most this many bytes.
 /// The archive has most of a longer upload from other tablets, so asking for the rest is faster, although that takes
@@ -35,38 +38,32 @@ impl UploadSource {
     /// Selects the entries of the cut `from` that the archive probably lacks.
     pub fn new(from: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) -> Result<Self, StoreError> {
         let Inputs { state, store, config, .. } = *inputs;
-        let read_entries = |dots: &DotSet| {
-            let mut entries = Vec::new();
-            if dots.count_dots() <= MAX_UPLOAD_COUNT {
-                store.scan_dots(dots, &mut |entry| {
-                    entries.extend(entry.is_whole().then(|| entry.to_entry()))
-                })?;
-            }
-            Ok::<_, StoreError>(entries)
-        };
         let (unarchived, unforwarded) =
             (from.difference(state.archived()), state.custody().collect_unforwarded());
         // A response that was interrupted has followed an upload.
         let is_resumed = state.transfers().staged().is_some()
             || !state.find_covered(state.active()).difference(state.whole()).is_subset(from);
-        let (unarchived, mut entries) =
+        let (unarchived, mut headers) =
             (unarchived.filter_devices(|device| device != config.peer), Vec::new());
         let is_repeated = has_unconfirmed_upload(inputs);
         if channel.link.is_uplink() && !is_resumed && !is_repeated {
-            entries = read_entries(&unarchived.union(&unforwarded))?;
+            headers = list_whole_headers(&unarchived.union(&unforwarded), store)?;
         }
         let is_long =
-            entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH;
-        if entries.is_empty() || (is_long && !is_crew_isolated(inputs)) {
-            entries = read_entries(&unforwarded)?;
+            headers.iter().map(|(_, _, length)| length).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH;
+        if headers.is_empty() || (is_long && !is_crew_isolated(inputs)) {
+            headers = list_whole_headers(&unforwarded, store)?;
         }
-        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-        let mut length = 0;
-        let is_early = |entry: &&Entry| {
-            length += entry.body.len();
-            if is_repeated { length <= MAX_REPEATED_UPLOAD_LENGTH } else { !is_large(entry) }
+        let max_length = if is_repeated { MAX_REPEATED_UPLOAD_LENGTH } else { MAX_UPLOAD_LENGTH };
+        let mut total_length = 0;
+        let is_early = |(_, _, length): &(Stamp, Dot, usize)| {
+            total_length += length;
+            total_length <= max_length && *length <= LARGE_VALUE_LENGTH
         };
-        entries.truncate(entries.iter().take_while(is_early).count());
+        let dots = headers.into_iter().take_while(is_early).map(|(_, dot, _)| dot).collect();
+        let mut entries = Vec::new();
+        store.scan_dots(&dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         let is_first = !is_repeated && !entries.is_empty();
         channel.deliveries.extend(is_first.then(|| CacheKey::UnconfirmedUpload.store_value(&true)));
         // The archive then shows the causal past of the entries, and so has the slots that they change.
@@ -139,6 +136,21 @@ pub fn confirm_upload(inputs: &Inputs<'_>, channel: &mut Channel) {
     channel
         .deliveries
         .extend(has_unconfirmed_upload(inputs).then(|| CacheKey::UnconfirmedUpload.remove_value()));
+}
+
+/// The stamp, the dot and the body's length of each whole entry of `dots`, in stamp order. Empty above [`MAX_UPLOAD_COUNT`].
+fn list_whole_headers(
+    dots: &DotSet,
+    store: &dyn StoreReader,
+) -> Result<Vec<(Stamp, Dot, usize)>, StoreError> {
+    let mut headers = Vec::new();
+    if dots.count_dots() <= MAX_UPLOAD_COUNT {
+        store.scan_dots(dots, &mut |entry| {
+            headers.extend(entry.is_whole().then_some((entry.stamp, entry.dot, entry.body.len())))
+        })?;
+    }
+    headers.sort_unstable();
+    Ok(headers)
 }
 
 /// Whether this tablet and its local peers have written all unarchived entries that it stores. The crew has then met no
