@@ -41,6 +41,17 @@ After a failed write, the copy does not take back the freed bytes until more are
 
 A wrong guess: the first probe of a quota left out the reserve that the failure had released. The copy took that space, and the next upload failed.
 
+## A rebuild
+
+[A rebuild lacked the log mirror's space](../bugs/0.7/log-mirror-keeps-rebuild-space.md).
+
+| option | result |
+|---|---|
+| Remove a segment once the new store has committed its entries | Rejected on paper. An interrupted rebuild deletes the new store, and with it an entry that `salvage/` lacks. |
+| Build in memory first, which gives the exact size | Rejected on paper. The archives that need the space most exceed the memory limit. |
+| Delete `salvage/` if the log mirror has all its entries | Rejected on paper. It also has the request ids and the loss marker, and is what an operator can examine. |
+| **After a failed attempt, remove the segments whose entries are all intact in `salvage/`** | Chosen. That directory is a source of each repeated rebuild, and is renamed only after one has ended. |
+
 ## Left
 
 - Damage inside a full segment is found only by a recovery, which then has lost two files.

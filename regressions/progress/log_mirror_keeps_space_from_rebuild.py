@@ -1,5 +1,5 @@
 """Expected: an archive whose disk holds two databases accepts commits after a rebuild, as release 0.6.0 does (B6, S9).
-Open: the log mirror keeps that space, so the store is built in memory, and each write fails with
+In a faulty build the log mirror keeps that space, so the store is built in memory, and each write fails with
 `storage_full`, also after a restart. The control has no damage.
 """
 

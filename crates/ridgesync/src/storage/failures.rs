@@ -132,7 +132,8 @@ impl Storage {
             board_mirror.remove_full_disk_updates(replica);
         }
         self.store().release_reserve()?;
-        self.trim_mirror();
+        // The next maintenance reports any damage, since repairing that can lack space again.
+        let _ = self.trim_mirror();
         if self.config.is_archive {
             return Ok(());
         }
@@ -186,6 +187,7 @@ impl Storage {
         }
         self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, Some(&view), self.clock.now())?);
         self.loss_marker = LossMarker::open(self.replica());
+        self.log_mirror.reload_if_changed();
         self.mirror_verifier = None;
         self.generation += 1;
         // The new store counts its commits from 0, and the caller publishes its state.

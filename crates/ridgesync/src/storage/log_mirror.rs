@@ -121,12 +121,21 @@ impl LogMirror {
 
     /// Whether an earlier commit can follow a missing one of `dots`, or the next commit would have to append too many.
     pub(super) fn is_lagging(&mut self, dots: &DotSet) -> bool {
-        // Another program can have removed or truncated a segment.
-        self.needs_completion |=
-            self.content.take_if(|content| content.lengths != list_segments(&self.directory)).is_some();
+        self.reload_if_changed();
         self.needs_completion
             || (dots.count_dots() > MAX_LAG_COUNT
-                && dots.difference(&self.load_content().dots).count_dots() > MAX_LAG_COUNT)
+                && self.select_missing_dots(dots).count_dots() > MAX_LAG_COUNT)
+    }
+
+    /// Notices a segment that a rebuild or another program has removed or truncated.
+    pub(super) fn reload_if_changed(&mut self) {
+        self.needs_completion |=
+            self.content.take_if(|content| content.lengths != list_segments(&self.directory)).is_some();
+    }
+
+    /// Those of `dots` that no segment has.
+    pub(super) fn select_missing_dots(&mut self, dots: &DotSet) -> DotSet {
+        dots.difference(&self.load_content().dots)
     }
 
     /// Appends some of the missing `dots` from `store`, without a sync. Returns whether more remain and may fit.
@@ -141,7 +150,7 @@ impl LogMirror {
             return Ok(false);
         }
         self.is_suspended = false;
-        let missing = dots.difference(&self.load_content().dots);
+        let missing = self.select_missing_dots(dots);
         let (batch_count, length) = (u64::from(self.batch_count), self.get_length());
         if let Some(ranges) = missing.split_ranges(Dot::default(), self.batch_count).next() {
             self.append_entries(&ranges, store, meter)?;
@@ -252,6 +261,14 @@ impl LogMirror {
             self.suspend_appends();
         }
         removed_bytes
+    }
+
+    /// The bytes of the segments that have only `dots`.
+    pub(super) fn measure_segments(&self, dots: &DotSet) -> u64 {
+        let is_covered = |&(number, length): &(u64, u64)| {
+            read_segment_dots(&get_segment_path(&self.directory, number), length).is_subset(dots)
+        };
+        list_segments(&self.directory).into_iter().filter(is_covered).map(|(_, length)| length).sum()
     }
 
     /// After a failure other than a full disk the segment's pages can count as clean, so its entries go to another.

@@ -4,7 +4,7 @@
 
 use std::fs;
 use std::io::{self, Seek, SeekFrom, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::DiskStore;
 use crate::files::{measure_file_system, open_private_file};
@@ -15,6 +15,9 @@ const MIN_DATABASE_LENGTH: u64 = 1 << 20;
 /// The margin is a twentieth of the disk, within these bounds. It includes the space that attachments leave free.
 const MARGIN_BOUNDS: (u64, u64) = (16 << 20, 256 << 20);
 const MARGIN_DIVISOR: u64 = 20;
+
+/// A new database, its write-ahead log and its boards each need up to about the length of its entries.
+const MAX_REBUILD_FACTOR: u64 = 3;
 
 const PROBE_FILE_NAME: &str = "quota-probe";
 
@@ -32,6 +35,20 @@ impl SpaceMeter {
             data_directory: store.directory_lock().path.clone(),
             missing_reserve_bytes: store.count_missing_reserve_bytes(),
         })
+    }
+
+    /// The meter of a data directory whose store has been set aside.
+    pub(super) fn for_rebuild(data_directory: &Path) -> Self {
+        Self { data_directory: data_directory.into(), missing_reserve_bytes: 0 }
+    }
+
+    /// Whether a store with `entry_bytes` of entries can have failed for lack of space, and can fit with `removed_bytes` more.
+    pub(super) fn allows_rebuild_removal(&self, entry_bytes: u64, removed_bytes: u64) -> bool {
+        let (free_bytes, margin_bytes) = self.measure_space();
+        let max_bytes = MAX_REBUILD_FACTOR * entry_bytes + margin_bytes;
+        entry_bytes >= MIN_DATABASE_LENGTH
+            && free_bytes.saturating_add(removed_bytes) >= entry_bytes
+            && (free_bytes < max_bytes || self.exceeds_quota(max_bytes))
     }
 
     /// Whether a log mirror of `length` bytes may grow by `added_bytes`. It leaves free the margin or its own length, whichever

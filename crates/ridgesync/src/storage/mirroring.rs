@@ -123,8 +123,8 @@ pub(super) fn trim_mirror(
     if store.is_in_memory() && decode_mirror(&read_mirror(data_directory)?).any(is_foreign) {
         return Ok(());
     }
-    if view.is_archive() {
-        log_mirror.sync_entries(&view.whole_dots().select_device(store.device), store)?;
+    if view.is_archive() && !prepare_archive_trim(store, view, log_mirror)? {
+        return Ok(());
     }
     // Decoding skips the partial record at the start.
     let mut bytes = read_mirror_end(data_directory, KEPT_LENGTH)?;
@@ -138,6 +138,29 @@ pub(super) fn trim_mirror(
         MirrorRecord::State(record).encode(&mut bytes);
     }
     store.replace_mirror(&bytes)
+}
+
+/// Copies an archive's own entries to `log_mirror`, and returns whether the mirror may omit them. If some do not fit there, it
+/// may only on a full disk, and only after they have been read intact from a database on that disk.
+fn prepare_archive_trim(
+    store: &DiskStore,
+    view: &View,
+    log_mirror: &mut LogMirror,
+) -> Result<bool, StoreError> {
+    let own_dots = view.whole_dots().select_device(store.device);
+    log_mirror.reload_if_changed();
+    log_mirror.sync_entries(&own_dots, store)?;
+    let uncopied_dots = log_mirror.select_missing_dots(&own_dots);
+    if uncopied_dots.is_empty() {
+        return Ok(true);
+    }
+    if !store.is_full() || store.is_in_memory() {
+        return Ok(false);
+    }
+    let reader = store.reader();
+    reader.release_memory();
+    reader.verify_recent_entries()?;
+    reader.scan_dots(&uncopied_dots, &mut |_| ()).map(|()| true)
 }
 
 /// The own entries that no archive is known to have, and those that lead from the durable state of `board_mirror` to `view`.

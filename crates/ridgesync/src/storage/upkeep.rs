@@ -67,7 +67,9 @@ impl Storage {
         self.verify_suspected_store()?;
         self.limit_log_mirror();
         self.maintain_board_mirror();
-        self.trim_mirror();
+        if let Err(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_))) = self.trim_mirror() {
+            self.report_error(error, self.generation);
+        }
         self.complete_mirror()?;
         self.save_notices()?;
         if let Err(error) = self.resume_salvage() {
@@ -191,12 +193,11 @@ impl Storage {
         complete_mirror(replica.store(), &replica.view(), board_mirror)
     }
 
-    pub(super) fn trim_mirror(&mut self) {
+    pub(super) fn trim_mirror(&mut self) -> Result<(), StoreError> {
         let replica = self.replica.as_ref().expect("the writer ends when a rebuild fails");
         let mirrors = (&mut self.board_mirror, &mut self.log_mirror);
-        if let Err(error) = trim_mirror(replica, &self.archived_own_dots, mirrors) {
-            tracing::warn!(%error, "cannot trim the mirror");
-        }
+        trim_mirror(replica, &self.archived_own_dots, mirrors)
+            .inspect_err(|error| tracing::warn!(%error, "cannot trim the mirror"))
     }
 
     /// On a full disk the board mirror is written anew only to shorten it.

@@ -10,6 +10,8 @@ use super::refill::{Base, Recovery, Rows, borrow_rows, salvage_rows};
 use super::{PENDING_DIRECTORY_NAME, SALVAGE_DIRECTORY_NAME, remove_directory};
 use crate::files::{create_private_directory, sync_parent_directory};
 use crate::storage::board_mirror::read_board_mirror;
+use crate::storage::log_mirror::LogMirror;
+use crate::storage::log_mirror_space::SpaceMeter;
 use crate::storage::loss_marker::read_omitted_boards;
 use crate::storage::store::{
     DamagedStore, DirectoryLock, MirrorRecord, STORE_DIRECTORY_NAME, append_to_mirror, is_space_error,
@@ -60,8 +62,11 @@ pub(in crate::storage) fn rebuild_replica(
     };
     let base = last_view.map_or(mirrored_view.as_ref().map_or(Base::Store, Base::Mirrored), Base::Running);
     let rebuild = Rebuild { lock, config, base, requests, salvage_path, now };
-    let result =
-        rebuild.begin_on_disk(base).and_then(|recovery| rebuild.copy_all_entries(recovery, &damaged_store));
+    let copy_to_disk = || rebuild.copy_all_entries(rebuild.begin_on_disk(base)?, &damaged_store);
+    let mut result = copy_to_disk();
+    if is_full(&result) && config.is_archive && rebuild.shrink_log_mirror(&damaged_store)? {
+        result = copy_to_disk();
+    }
     if !is_full(&result) {
         drop(damaged_store);
         rebuild.move_salvage(result?, &quarantine_path)
@@ -81,6 +86,22 @@ pub(in crate::storage) fn remove_quarantine(data_directory: &Path) {
 }
 
 impl Rebuild<'_> {
+    /// Removes the log mirror's segments whose entries are all intact and synced in `damaged_store`, if their space can let the
+    /// new store fit. Returns whether it has. An archive keeps `salvage` unchanged until a rebuild has ended, so a repeated
+    /// one finds those entries again.
+    fn shrink_log_mirror(&self, damaged_store: &DamagedStore) -> Result<bool> {
+        self.remove_store()?;
+        let mut log_mirror = LogMirror::new(&self.lock.path, false);
+        if log_mirror.get_length() == 0 || damaged_store.sync_files().is_err() {
+            return Ok(false);
+        }
+        let (intact_dots, intact_bytes) = damaged_store.measure_whole_entries()?;
+        let redundant_bytes = log_mirror.measure_segments(&intact_dots);
+        let entry_bytes = intact_bytes + log_mirror.get_length().saturating_sub(redundant_bytes);
+        Ok(SpaceMeter::for_rebuild(&self.lock.path).allows_rebuild_removal(entry_bytes, redundant_bytes)
+            && log_mirror.remove_segments(u64::MAX, |dots| dots.is_subset(&intact_dots)) > 0)
+    }
+
     /// Starts a tablet that has no space for two stores with what the mirrors have.
     fn rebuild_full_tablet(&self, damaged_store: DamagedStore) -> Result<Replica<DiskStore>> {
         tracing::warn!(

@@ -10,7 +10,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Dot, Entry, EntryRef};
+use ridgesync_core::{Dot, DotSet, Entry, EntryRef};
 use rusqlite::{Connection, OptionalExtension, Row};
 
 use self::leaf_rows::{LeafRow, list_leaf_rows};
@@ -23,10 +23,13 @@ use super::mirror::find_commit_count;
 use super::recent::CommitRecord;
 use super::run::decode_run;
 use super::{DATABASE_FILE_NAME, LOG_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
-use crate::files::open_private_file;
+use crate::files::{open_private_file, sync_parent_directory};
 
 /// How often a read is tried before its error counts.
 const READ_ATTEMPT_COUNT: usize = 3;
+
+/// A set is extended by this many dots at once, since each union copies it.
+const DOT_BATCH_COUNT: usize = 1 << 16;
 
 /// A damaged database. Every method skips the rows that are damaged or on bad sectors, and fails on any other error.
 pub(crate) struct DamagedStore {
@@ -114,6 +117,32 @@ impl DamagedStore {
             };
             entries.filter(|entries| !entries.is_empty()).map_or(Ok(()), &mut visit)
         })
+    }
+
+    /// The dots of the whole entries that [`DamagedStore::scan_entries`] visits, and the bytes of their bodies.
+    pub(crate) fn measure_whole_entries(&self) -> Result<(DotSet, u64), StoreError> {
+        let (mut dots, mut batch, mut byte_count) = (DotSet::new(), Vec::new(), 0);
+        self.scan_entries(|entries| {
+            for entry in entries.iter().map(Entry::as_ref).filter(|entry| entry.is_whole()) {
+                batch.push(entry.dot);
+                byte_count += entry.body.len() as u64;
+            }
+            if batch.len() >= DOT_BATCH_COUNT {
+                dots.insert_all(&batch.drain(..).collect());
+            }
+            Ok(())
+        })?;
+        Ok((dots.union(&batch.into_iter().collect()), byte_count))
+    }
+
+    /// Makes what a scan reads durable. A killed node can have only written it.
+    pub(crate) fn sync_files(&self) -> io::Result<()> {
+        if self.log_path.try_exists()? {
+            File::open(&self.log_path)?.sync_all()?;
+        }
+        self.file.sync_all()?;
+        // The rename that set the store aside may not have been synced either.
+        self.log_path.ancestors().take(2).try_for_each(sync_parent_directory)
     }
 
     /// Whether [`DamagedStore::scan_entries`] has found every entry, up to the last commit that appended to `mirror`.
