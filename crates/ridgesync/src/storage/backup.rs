@@ -191,6 +191,9 @@ fn verify_attachments(source: &Path, target: &Path) -> Result<()> {
 
 /// Changes neither the database, which may have an earlier format, nor the record of its lost commits.
 fn verify_store(lock: &DirectoryLock, info: &DeviceInfo) -> Result<()> {
+    if !DiskStore::exists(&lock.path)? && measure_path(&lock.path.join(MIRROR_FILE_NAME)) > 0 {
+        return Err(StoreError::Damaged("the database is missing".into()).into());
+    }
     let store = DiskStore::open_locked(lock.clone(), info.device)?;
     if store.has_lost_commits() {
         let reason = "the database lacks acknowledged commits, which the node recovers at its next start";

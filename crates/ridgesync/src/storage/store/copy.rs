@@ -26,6 +26,10 @@ impl DatabaseSnapshot {
     pub(in crate::storage) fn begin(data_directory: &Path) -> Result<Self, StoreError> {
         let path = data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
         let begin_transaction = || -> DiskResult<_> {
+            // SQLite would delete the write-ahead log of an empty file, from which a rebuild can salvage rows.
+            if path.metadata()?.len() < database::PAGE_SIZE {
+                return Err(DiskError::damaged("the database lacks its first page"));
+            }
             let connection = database::connect_reader(&path)?;
             connection.execute_batch("BEGIN")?;
             database::get_database_length(&connection)?;

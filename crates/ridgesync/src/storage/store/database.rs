@@ -44,6 +44,8 @@ pub(super) enum LogIndex {
     File,
     /// It needs no disk space, but locks out every other process.
     Memory,
+    /// Like `Memory`, but private to the connection and without any lock. No connection may write the database meanwhile.
+    Unlocked,
 }
 
 /// Opens the connection that writes. Each commit syncs the write-ahead log.
@@ -103,9 +105,9 @@ pub(super) fn connect_reader(path: &Path) -> DiskResult<Connection> {
     configure_reader(connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY, LogIndex::File)?)
 }
 
-/// Opens the only connection to a damaged database. It writes nothing, so it needs no disk space.
+/// Opens a damaged database. It writes nothing, so it needs no disk space, and no lock that a backup could hold.
 pub(super) fn connect_salvager(path: &Path) -> DiskResult<Connection> {
-    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::Memory)?;
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::Unlocked)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     configure_reader(connection)
 }
@@ -133,6 +135,12 @@ fn connect(path: &Path, access: OpenFlags, log_index: LogIndex) -> DiskResult<Co
     flags.set(OpenFlags::SQLITE_OPEN_URI, path.to_string_lossy().starts_with(MEMORY_URI_PREFIX));
     let connection = match log_index {
         LogIndex::Memory if cfg!(unix) => Connection::open_with_flags_and_vfs(path, flags, c"unix-excl")?,
+        LogIndex::Unlocked if cfg!(unix) => {
+            let connection = Connection::open_with_flags_and_vfs(path, flags, c"unix-none")?;
+            // A VFS without shared memory reads a write-ahead log only in this mode.
+            connection.execute_batch("PRAGMA locking_mode = EXCLUSIVE")?;
+            connection
+        }
         _ => Connection::open_with_flags(path, flags)?,
     };
     connection.set_prepared_statement_cache_capacity(32);
