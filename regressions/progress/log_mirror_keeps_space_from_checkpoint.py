@@ -1,5 +1,5 @@
 """Expected: during a backup an archive takes space from its log mirror before it refuses a commit or upload (B6, S16).
-Open: each failed meeting removes only the margin, so a long upload fails twice. In the control the backup ends before
+A faulty build fails the meeting once the checkpoint's space exceeds the reserve. In the control the backup ends before
 the meeting.
 """
 

@@ -1,6 +1,6 @@
 """Expected: an archive whose disk holds two databases accepts commits after a rebuild, as release 0.6.0 does (B6, S9).
-In a faulty build the log mirror keeps that space, so the store is built in memory, and each write fails with
-`storage_full`, also after a restart. The control has no damage.
+In a faulty build the log mirror keeps that space, so the store is built in memory, and each write fails
+with `storage_full`, also after a restart. The control has no damage.
 """
 
 import signal

@@ -49,6 +49,9 @@ process.wait()
 check_condition(removal_s is not None, "the rebuild has taken no space from the log mirror")
 
 archive.start().commit_operations(build_draw(board, 1))
+# A session ends early if the disk regains its reserve meanwhile.
+volume.resize(400)
+assert wait_until(lambda: not archive.get_status()["disk"]["is_full"], timeout_s=30) is not None
 second = fleet.add_node("second", is_archive=True)
 complete_meeting(second, archive, local=True)
 counts, missing = [find_active_count(node, board) for node in (archive, second)], second.get_status()["missing"]

@@ -1,4 +1,4 @@
-# During a backup an archive refused commits while its log mirror grew (meetings still fail)
+# During a backup an archive refused commits and uploads while its log mirror grew
 
 **Found by** a tester of [the space of a blocked checkpoint](meeting-during-backup-blocks-writes.md).
 
@@ -8,14 +8,17 @@
 
 **Fix.** `count_missing_reserve_bytes` includes that space. All 1,000 commits are then saved.
 
-**Open.** Both meetings still fail, with a log mirror of 70 MiB. By reading, each failure removes only the margin, and the restored reserve takes space beside the checkpoint's.
-The same tester saw a tablet's commits take 0.75 s in that state, in 3 of 7 runs.
+Both meetings still failed, with a log mirror of 70 MiB. The guess was that each failure removed too little. Samples of the files' lengths showed why it failed at all: the checkpoint's space counted as 0 while the reserve held it,
+and the commit that passed the reserve's 64 MiB needed all of it at once, with 17 MiB free. While checkpoints fail, the log mirror now yields that space from the start.
+
+**Left.** The same tester saw a tablet's commits take 0.75 s in that state, in 3 of 7 runs.
 
 | attempt | result |
 |---|---|
 | Restore the reserve only if the checkpoint's space also fits | Undone. The tablet's commits took 0.03 to 0.11 s in one run. But the archive found its disk full again every 2 s, and its case had not ended after 170 s, against 64 s. |
-| At a failure, remove the margin plus the checkpoint's space | Not run. |
+| At a failure, remove the margin plus the checkpoint's space | Not run. The first meeting would still fail. |
+| Let a commit need only the part that exceeds the reserve | Rejected on paper. A tablet's relay data would then take the space that its local writes get from the reserve. |
 
-**Test.** `progress/log_mirror_keeps_space_from_checkpoint`, an expected failure. A refused commit makes it an error.
+**Test.** `progress/log_mirror_keeps_space_from_checkpoint`.
 
-**Cost.** On a nearly full disk, a backup can shorten the log mirror.
+**Cost.** On a nearly full disk, a backup can shorten the log mirror: to 3 MiB in that case.

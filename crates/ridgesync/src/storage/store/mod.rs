@@ -267,7 +267,7 @@ impl DiskStore {
         self.writer.borrow().reserve.length > 0
     }
 
-    /// The free bytes that a full disk needs to restore the reserve, plus those of a checkpoint that the reserve does not hold.
+    /// The free bytes that a full disk needs to restore the reserve, plus those of a checkpoint that has failed or exceeds the reserve.
     pub(super) fn count_missing_reserve_bytes(&self) -> u64 {
         self.writer.borrow().count_missing_reserve_bytes()
     }

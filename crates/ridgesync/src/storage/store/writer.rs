@@ -438,11 +438,16 @@ impl StoreWriter {
     /// The bytes that a checkpoint allocates to extend the file to `database_length` and to write `reused_length` bytes of free
     /// pages, or 0 if they are sure to fit. A backup blocks checkpoints, so they can be those of many commits.
     fn measure_uncopied_growth(&self, database_length: u64, reused_length: u64) -> u64 {
-        let file_length = self.database_file.metadata().map_or(database_length, |metadata| metadata.len());
-        let length = database_length.saturating_sub(file_length) + self.measure_reused_holes(reused_length);
+        let length = self.measure_checkpoint_blocks(database_length, reused_length);
         let is_fitting = length <= self.reserve.length
             || self.reserve.measure_free_space() >= length + MAX_UNWRITTEN_LENGTH;
         if is_fitting { 0 } else { length }
+    }
+
+    /// Like [`StoreWriter::measure_uncopied_growth`], whether or not the bytes fit.
+    fn measure_checkpoint_blocks(&self, database_length: u64, reused_length: u64) -> u64 {
+        let file_length = self.database_file.metadata().map_or(database_length, |metadata| metadata.len());
+        database_length.saturating_sub(file_length) + self.measure_reused_holes(reused_length)
     }
 
     /// The part of `reused_length` bytes of free pages that may have no blocks.
@@ -595,8 +600,12 @@ impl StoreWriter {
 
     pub(super) fn count_missing_reserve_bytes(&self) -> u64 {
         let lengths = self.is_full.then(|| self.get_file_lengths().ok()).flatten();
-        lengths.map_or(0, |lengths| self.reserve.count_missing_bytes(lengths))
-            + self.measure_uncopied_growth(self.database_length, self.reused_length)
+        // While checkpoints fail, the growth can pass the reserve's length with any commit, which then needs all of it at once.
+        let growth_length = match self.checkpointer.get_error() {
+            Some(_) => self.measure_checkpoint_blocks(self.database_length, self.reused_length),
+            None => self.measure_uncopied_growth(self.database_length, self.reused_length),
+        };
+        lengths.map_or(0, |lengths| self.reserve.count_missing_bytes(lengths)) + growth_length
     }
 
     pub(super) fn get_used_length(&self) -> u64 {
