@@ -7,6 +7,9 @@ use super::Storage;
 use super::log_mirror_space::SpaceMeter;
 use crate::files::measure_file_system;
 
+/// A commit with fewer bytes of entries fits in the half of the margin that the log mirror always leaves.
+const MIN_MEASURED_STAGED_BYTES: u64 = 2 << 20;
+
 impl Storage {
     pub(super) fn report_disk_space(&mut self) -> Result<(), StoreError> {
         let (used_bytes, free_page_bytes) = self.store().reader().measure_pages()?;
@@ -22,6 +25,13 @@ impl Storage {
         if let Some(meter) = self.create_space_meter() {
             let excess_bytes = meter.count_excess_bytes(self.log_mirror.get_length());
             self.shrink_log_mirror(excess_bytes);
+        }
+    }
+
+    /// Like [`Storage::limit_log_mirror`], within a commit that can exceed the margin, such as that of a bundle.
+    pub(super) fn limit_log_mirror_while_staging(&mut self) {
+        if self.store().staged_entry_bytes >= MIN_MEASURED_STAGED_BYTES {
+            self.limit_log_mirror();
         }
     }
 

@@ -24,7 +24,7 @@ const PROBE_FILE_NAME: &str = "quota-probe";
 /// Measures the space of one store's data directory.
 pub(super) struct SpaceMeter {
     data_directory: PathBuf,
-    /// The bytes that the store's reserve and its next checkpoint lack. They count as used.
+    /// The bytes that the store's reserve and its next checkpoint lack, also for the staged entries. They count as used.
     missing_reserve_bytes: u64,
 }
 
@@ -33,7 +33,7 @@ impl SpaceMeter {
     pub(super) fn new(store: &DiskStore) -> Option<Self> {
         (store.get_used_length() >= MIN_DATABASE_LENGTH).then(|| Self {
             data_directory: store.directory_lock().path.clone(),
-            missing_reserve_bytes: store.count_missing_reserve_bytes(),
+            missing_reserve_bytes: store.count_missing_reserve_bytes() + store.staged_entry_bytes,
         })
     }
 

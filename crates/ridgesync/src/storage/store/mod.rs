@@ -71,6 +71,8 @@ pub struct DiskStore {
     has_removed_own_entries: Cell<bool>,
     /// The used bytes of the database at the start, and those of all entries that were staged since.
     pub(super) entry_byte_count: u64,
+    /// The bytes of the entries that the open transaction has added.
+    pub(super) staged_entry_bytes: u64,
     lock: DirectoryLock,
 }
 
@@ -150,6 +152,7 @@ impl DiskStore {
     ) -> Self {
         Self {
             entry_byte_count: writer.get_used_length(),
+            staged_entry_bytes: 0,
             writer: RefCell::new(writer),
             reader,
             device,
@@ -379,7 +382,9 @@ impl Store for DiskStore {
         let entries: Vec<_> = entries.iter().map(Entry::as_ref).collect();
         assert!(entries.is_sorted_by(|left, right| left.dot < right.dot), "entries are not ascending");
         assert!(entries.iter().all(|entry| entry.dot.is_valid()), "an entry has an invalid dot");
-        self.entry_byte_count += entries.iter().map(|entry| entry.body.len() as u64).sum::<u64>();
+        let byte_count = entries.iter().map(|entry| entry.body.len() as u64).sum::<u64>();
+        self.entry_byte_count += byte_count;
+        self.staged_entry_bytes += byte_count;
         let writer = self.writer.get_mut();
         for entry in
             entries.iter().filter(|entry| entry.dot.writer.device() == self.device && entry.is_whole())
@@ -424,10 +429,12 @@ impl Store for DiskStore {
     }
 
     fn commit(&mut self) -> Result<(), StoreError> {
+        self.staged_entry_bytes = 0;
         self.writer.get_mut().commit(&self.reader)
     }
 
     fn roll_back(&mut self) {
+        self.staged_entry_bytes = 0;
         self.writer.get_mut().roll_back();
     }
 

@@ -1,0 +1,15 @@
+# The log mirror kept the space of a bundle's import
+
+**Found by** a tester, on real nodes.
+
+**Showed as** `storage_full` in 8 of 8 imports of 44 MB, on an archive with 79 MiB free and a log mirror of 104 MiB.
+
+**Cause.** An import is one commit, which needs its length in the write-ahead log and again for its checkpoint. The log mirror was measured only between commits, and after the failure more than the margin was still free.
+
+**Fix.** The entries of the open commit count as used space. From 2 MiB of them on, the log mirror is also limited after each unit of received data.
+
+**Test.** `progress/log_mirror_keeps_space_from_bundle`.
+
+**Cost.** One measurement of the free space for each such unit, whose time was not measured. A bundle that cannot fit at all still shortens the log mirror, which then grows again.
+
+**Left.** By reading, a unit of 2,048 entries that exceeds the free space fails first, and each repeated import then removes the margin.
