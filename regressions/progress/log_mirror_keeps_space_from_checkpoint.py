@@ -23,7 +23,7 @@ def commit_large_values(tablet, board, count):
 
 def check_upload_during_backup():
     fleet = Fleet()
-    archive, tablet = Volume(fleet, "archive", 320, is_archive=True).node, fleet.add_node("tablet")
+    archive, tablet = Volume(fleet, "archive", 350, is_archive=True).node, fleet.add_node("tablet")
     board, other_board = tablet.create_board(), archive.create_board("other")
     tablet.commit_operations(build_supply(board))
     commit_large_values(tablet, board, 400)

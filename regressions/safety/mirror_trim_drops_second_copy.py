@@ -21,7 +21,7 @@ OWN_NOTES = [build_random_text(200_000, seed) for seed in range(90)]
 
 
 def create_archive(name):
-    """Returns the volume and the board of a stopped archive with 18 MB of archived commits that its log mirror lacks."""
+    """Returns the volume and board of a stopped archive with 18 MB of archived commits that its log mirror lacks."""
     volume = Volume(fleet, name, 400, is_archive=True)
     archive = volume.node
     board = archive.create_board()

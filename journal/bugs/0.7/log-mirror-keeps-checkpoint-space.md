@@ -19,6 +19,9 @@ and the commit that passed the reserve's 64 MiB needed all of it at once, with 1
 | At a failure, remove the margin plus the checkpoint's space | Not run. The first meeting would still fail. |
 | Let a commit need only the part that exceeds the reserve | Rejected on paper. A tablet's relay data would then take the space that its local writes get from the reserve. |
 
-**Test.** `progress/log_mirror_keeps_space_from_checkpoint`.
+The reserve of 64 MiB is still held beside the checkpoint's space. On the case's first disk of 320 MiB, the database, the write-ahead log and those two took about 315 MiB, depending on the number of commits.
+So the first meeting failed in some runs with an empty log mirror, and the second was complete.
 
-**Cost.** On a nearly full disk, a backup can shorten the log mirror: to 3 MiB in that case.
+**Test.** `progress/log_mirror_keeps_space_from_checkpoint`. Its disk now has 350 MiB, so that only the log mirror can cause a failure. It still fails without the fix.
+
+**Cost.** On a nearly full disk, a backup can shorten the log mirror, also to nothing.
