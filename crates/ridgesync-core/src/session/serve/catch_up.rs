@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::blocked::find_blocked_dots;
 use super::memory::SelectionMemory;
 use super::plan::Plan;
 use super::repair_wait::CutLimit;
@@ -64,7 +65,7 @@ pub fn plan_catch_up(
         {
             return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
         }
-        plan.leading_repairs = DotSet::new();
+        plan.leading_dots = DotSet::new();
     }
     plan_own_reply(plan, memory, peer, channel)
 }
@@ -124,7 +125,10 @@ fn plan_own_reply<'a>(
     {
         return Ok(Some(create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)));
     }
-    let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, peer, channel)?;
+    let blocked = find_blocked_dots(&plan, peer)?;
+    plan.leading_dots.insert_all(&blocked);
+    let uses_dictionary = uses_dictionary && uses_boards && blocked.is_empty();
+    let (source, header) = StepSource::new(&plan, selection, uses_dictionary, peer, channel)?;
     opening.push(Response::Steps(header));
     Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
 }

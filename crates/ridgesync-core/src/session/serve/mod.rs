@@ -1,6 +1,7 @@
 //! Answers the peer's requests, in the order that `scheduler` gives.
 
 mod backlog;
+mod blocked;
 mod catch_up;
 mod couriers;
 mod entries;
