@@ -12,5 +12,4 @@
 **Cost.** A tablet that the prefetching of an ample relay's uplink cannot serve waits 4 days longer, or 12 behind a gateway. After an outage that long, each tablet of a crew still gets its own bundle,
 as it can on local links. Each session of a source has about 50 bytes for each unacknowledged bundle.
 
-**Open,** from the same tester. A tablet with `--relay-budget 0` holds nothing back, so it never asks for a past that exceeds a relay's budget (`unrelaying_tablet_never_asks_for_past`).
-A chain of five such entries by five authors takes five bundles and 30 round trips, since a source sends only the named ranges. No code was tried for either.
+**Open,** from the same tester. A chain of five entries by five authors, each above a relay's budget, takes five bundles and 30 round trips, since a source sends only the named ranges. No code was tried.

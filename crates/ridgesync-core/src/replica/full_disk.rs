@@ -7,7 +7,7 @@ use super::Replica;
 use super::log::sum_foreign_bytes;
 use super::tasks::cached_values::remove_cached_values;
 use super::tasks::gateway::{drop_gateway_boards, measure_cached_boards};
-use crate::state::{LogEvent, SnapshotEvent};
+use crate::state::{FallbackEvent, LogEvent, RelayEvent, SnapshotEvent};
 use crate::store::{Store, StoreError};
 use crate::types::board_set::{BoardFilter, Scope};
 use crate::{BoardSet, DotSet};
@@ -67,9 +67,14 @@ impl<S: Store> Replica<S> {
         self.run_staged(|staging, _| remove_cached_values(staging, ..))
     }
 
-    /// Stages the removal of the boards and the snapshots that only other devices need.
+    /// Stages the removal of the boards, the snapshots and the bundles that only other devices need.
     pub fn drop_cached_boards(&mut self) -> Result<(), StoreError> {
         self.run_staged(|staging, _| {
+            let mut requesters = Vec::from_iter(staging.state.relay().fallback().flows().keys().copied());
+            requesters.retain(|requester| *requester != staging.state.device());
+            for requester in requesters {
+                staging.record(RelayEvent::Fallback(FallbackEvent::FlowTrimmed(requester, 0)))?;
+            }
             drop_gateway_boards(staging)?;
             let staged = staging.state.budget().collect_cached_boards();
             staging.record(SnapshotEvent::Dropped { staged, retained: BoardSet::default() })?;
@@ -79,8 +84,11 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Whether any data counts against the relay budget, so that [`Replica::release_space`] may free some.
+    /// Whether any data counts against the relay budget or is a bundle of this source, so that [`Replica::release_space`] may
+    /// free some.
     pub fn has_relay_data(&self) -> bool {
-        self.staging.state.budget().count_relay_bytes() > 0
+        let state = &self.staging.state;
+        state.budget().count_relay_bytes() + state.relay().fallback().count_flow_bytes(state.device(), true)
+            > 0
     }
 }

@@ -55,6 +55,27 @@ fn another_source_answers_once_the_first_is_lost() {
 }
 
 #[test]
+fn a_source_and_a_relay_with_full_disks_drop_their_flows_and_the_join_still_ends() {
+    let (mut fleet, joiner) = create_blocked_join();
+    fleet.set_relay_budget(DISPATCHER, 0);
+    while fleet.get_status(2).relay_bytes < RELAY_BUDGET_BYTES / 2 {
+        run_round_trip(&mut fleet, &[2, joiner], 0);
+        run_round_trip(&mut fleet, &[2, DISPATCHER], 86_400);
+    }
+    fleet.run_meeting(2, joiner, true);
+    fleet.run_meeting(2, DISPATCHER, true);
+    for device in [2, DISPATCHER] {
+        assert!(fleet.replicas[device].has_relay_data(), "{device}");
+        fleet.replicas[device].drop_cached_boards().unwrap();
+        fleet.replicas[device].release_space().unwrap();
+        fleet.flush(device);
+        assert!(!fleet.replicas[device].has_relay_data(), "{device}");
+    }
+    (0..30).for_each(|_| run_round_trip(&mut fleet, &[joiner, 2, DISPATCHER], 86_400));
+    assert_eq!(fleet.hash_board(joiner, 'A'), fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
 fn a_restored_requester_continues_above_its_lost_request() {
     let (mut fleet, joiner) = create_blocked_join();
     let backup = fleet.replicas[joiner].store().clone();

@@ -141,8 +141,7 @@ impl<'a> Plan<'a> {
             hub.count_path(ProtocolPath::LongCatchUp);
             // A share can fill a short meeting, so the requester gets no further one until it shows the last.
             if state.select_own_dots(&self.collect_known()).is_subset(&self.base) {
-                self.leading_dots =
-                    claim_leading_repairs(&self.inputs, &self.base.union(&self.peer_whole))?;
+                self.leading_dots = claim_leading_repairs(&self.inputs, &self.base.union(&self.peer_whole))?;
                 self.peer_whole = self.peer_whole.union(&self.leading_dots);
             }
         }
