@@ -399,7 +399,7 @@ impl Components {
             }
             self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
             self.poll_announcements(inputs)?;
-            if !self.fallback.poll_flows(&self.serve, inputs, &self.peer, &mut self.channel) {
+            if !self.fallback.poll_flows((&self.serve, &self.fetch), inputs, &self.peer, &mut self.channel) {
                 self.poll_responses(inputs)?;
             }
             poll_postponed_notices(self.serve.is_catch_up_open(), inputs, &self.peer, &mut self.channel);

@@ -36,7 +36,9 @@ struct LatestChange<'a> {
 
 /// The effects on an item that no entry read so far has written.
 struct UnexplainedEffects<'a> {
-    stamps: BTreeSet<Stamp>,
+    /// Each with the name of its field, since writes of two fields can have one stamp. The location, the counters and the
+    /// engine's markers, which can take the stamp of an operation that does not list them, have none.
+    stamps: BTreeSet<(Stamp, Option<&'a [u8]>)>,
     /// The sum of the additions to each counter.
     sums: BTreeMap<&'a [u8], i128>,
 }
@@ -100,7 +102,7 @@ pub(crate) fn find_last_change(
                 if changes.latest.is_none() && wall_s <= now_s {
                     if has_all_entries || has_later_entries(entry.dot)? {
                         let may_be_later = |other: Stamp| other > stamp || other.wall_s() > wall_s;
-                        unexplained.stamps.retain(|other| may_be_later(other.resolve_import_time()));
+                        unexplained.stamps.retain(|(other, _)| may_be_later(other.resolve_import_time()));
                         unexplained.sums.clear();
                     } else {
                         unexplained.remove_arrivals(&data, stamp);
@@ -151,7 +153,15 @@ impl LatestChange<'_> {
 impl<'a> UnexplainedEffects<'a> {
     fn new(data: &SlotData<'a>) -> Self {
         let sums = data.counters.iter().map(|counter| (counter.name, counter.sum));
-        Self { stamps: data.list_stamps().collect(), sums: sums.collect() }
+        let is_marker = |name: &[u8]| name.starts_with(b"\0");
+        let fields = data
+            .content
+            .fields
+            .iter()
+            .map(|field| (field.stamp, Some(field.name).filter(|name| !is_marker(name))));
+        let others =
+            data.counters.iter().map(|counter| counter.changed).chain(data.location().map(|key| key.stamp));
+        Self { stamps: fields.chain(others.map(|stamp| (stamp, None))).collect(), sums: sums.collect() }
     }
 
     fn is_empty(&self) -> bool {
@@ -160,20 +170,24 @@ impl<'a> UnexplainedEffects<'a> {
 
     /// Removes the effects of `operation`, which writes `stamp`, and the writes that it is known to follow.
     fn remove_operation(&mut self, stamp: Stamp, operation: &SliceOperation<'_>) {
-        for stamp in
-            list_moved_fields(operation).iter().map(|field| field.stamp).chain(operation.list_stamps(stamp))
+        let mut names = Vec::from_iter(list_moved_fields(operation).iter().map(|field| field.name));
+        if let Effect::Create { fields, deltas, .. }
+        | Effect::Update { fields, deltas }
+        | Effect::Delete { fields, deltas, .. } = &operation.effect
         {
-            self.stamps.remove(&stamp);
-        }
-        if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } | Effect::Delete { deltas, .. } =
-            &operation.effect
-        {
+            names.extend(fields.iter().map(|field| field.name));
             for delta in deltas {
                 if let Some(sum) = self.sums.get_mut(delta.name) {
                     *sum = sum.wrapping_sub(delta.value.into());
                 }
             }
         }
+        let carried = list_moved_fields(operation).iter().map(|field| field.stamp);
+        let (stamps, names) =
+            (BTreeSet::from_iter(carried.chain(operation.list_stamps(stamp))), BTreeSet::from_iter(names));
+        self.stamps.retain(|(stamp, name)| {
+            !stamps.contains(stamp) || name.is_some_and(|name| !names.contains(name))
+        });
     }
 
     /// Removes the create and the last move if they are below `stamp`, since neither then follows the write of `stamp`.
@@ -184,7 +198,7 @@ impl<'a> UnexplainedEffects<'a> {
         let last_move = data.location().map(|key| key.stamp).filter(|key| !has_carried(*key));
         let arrivals = last_move.into_iter().chain([data.content.created]);
         for arrival in arrivals.filter(|arrival| *arrival < stamp) {
-            self.stamps.remove(&arrival);
+            self.stamps.retain(|(other, _)| *other != arrival);
         }
     }
 }

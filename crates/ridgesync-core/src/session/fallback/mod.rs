@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use self::answer::{deliver_news, import_answer, plan_answer, write_answer};
 use super::channel::{Channel, Inputs, Peer};
-use super::fetch::CrewRole;
+use super::fetch::{CrewRole, Fetch};
 use super::hub::ProtocolPath;
 use super::serve::Serve;
 use super::streams::{ACTIVE, CREW_BOARDS, NEIGHBORHOOD, REFILL};
@@ -82,6 +82,8 @@ pub(super) struct FallbackExchange {
     restated: BTreeSet<DeviceId>,
     /// The attempts for which this session has written a bundle, or has failed to.
     answered: BTreeSet<(DeviceId, u64)>,
+    /// Whether this session has brought a part of this device's own bundle.
+    has_own_part: bool,
     /// The requester of the last part. The flows take turns.
     last_requester: Option<DeviceId>,
     first_part_offset: Option<u64>,
@@ -108,7 +110,10 @@ impl FallbackExchange {
         self.received_count = self.received_count.wrapping_add(is_counted.into());
         match message {
             FallbackMessage::Statement(statement) => self.receive_statement(*statement, inputs, channel)?,
-            FallbackMessage::Part(part) => channel.deliveries.push(deliver_news(FallbackNews::Part(part))),
+            FallbackMessage::Part(part) => {
+                self.has_own_part |= part.requester == inputs.state.device();
+                channel.deliveries.push(deliver_news(FallbackNews::Part(part)))
+            }
             FallbackMessage::Settled(count) => self.settled_sent_count = count,
         }
         if self.settled_sent_count == self.sent_count {
@@ -193,12 +198,16 @@ impl FallbackExchange {
     /// the responses.
     pub fn poll_flows(
         &mut self,
-        serve: &Serve,
+        (serve, fetch): (&Serve, &Fetch),
         inputs: &Inputs<'_>,
         peer: &Peer,
         channel: &mut Channel,
     ) -> bool {
-        if !channel.lifecycle.is_serving_only() {
+        // A bundle from another session may have failed to fit the disk, which ends all downloads. So it follows the urgent ones.
+        let may_import = self.has_own_part
+            || fetch.has_finished()
+            || (fetch.has_caught_up() && !fetch.is_awaiting_urgent());
+        if may_import && !channel.lifecycle.is_serving_only() {
             let deliveries = import_answer(inputs);
             if !deliveries.is_empty() {
                 inputs.hub.count_path(ProtocolPath::FallbackImported);
