@@ -194,6 +194,9 @@ With a retention of 48 hours the seed still fails. With 64 hours, or with one mo
 **Second attempt:** a relay fetched, unasked, the snapshots of its direct neighbors' boards whose history it lacks. Seed 1100884 then passed, but 502392 still failed.
 The relay cannot know whether a tablet has caught up elsewhere: for one that had, its metered meeting took 153,112 bytes instead of 947. That is undone.
 
+**The present case** was read again, and no code was tried. Its relay has 600 kB of the board's history and no state of it, so it cannot turn what it evicts into the 10 kB snapshot.
+It would have to fetch that snapshot unasked, as in the second attempt, or keep history in place of unarchived entries, which may have no other copy. The [fallback](../decisions/fallback.md) starts only after three round trips.
+
 **Test:** `expired_history_needs_second_round_trip`, an expected failure.
 
 ## follower-delegates-across-archives
