@@ -87,15 +87,25 @@ fn a_base_snapshot_outlasts_the_eviction_of_the_entries_after_it() {
     let first = commit_move(&mut fleet);
     fleet.run_meeting(TABLET, MATE, true);
     fleet.run_meeting(MATE, ARCHIVE, true);
+    // With the first commit in its log, the mate would exclude the retry on arrival.
+    fleet.compact(MATE);
+    // Another request makes it take its base snapshots, and is evicted after the retry has arrived.
+    fleet.run_meeting(AUTHOR, ARCHIVE, true);
+    let add =
+        json!([{"op": "add", "board": fleet.boards[&'X'], "item": "supply", "counter": "count", "delta": 1}]);
+    commit_request(&mut fleet, AUTHOR, &add, "other");
+    fleet.run_meeting(AUTHOR, MATE, true);
+    fleet.run_meeting(MATE, ARCHIVE, true);
     restore_tablet(&mut fleet, &backup);
     let retry = commit_move(&mut fleet);
     fleet.copy_entry(retry, TABLET, MATE);
     fleet.compact(MATE);
+    assert_eq!(fleet.get_count(MATE, 'X'), Some(4));
     // The tablet issues the notice, and then leaves X.
     fleet.copy_entry(first, ARCHIVE, TABLET);
     fleet.change_replica_set(TABLET, "", "X");
     fleet.run_meeting(TABLET, MATE, true);
-    assert_eq!(fleet.get_count(MATE, 'X'), Some(2));
+    assert_eq!(fleet.get_count(MATE, 'X'), Some(3));
 }
 
 #[test]
