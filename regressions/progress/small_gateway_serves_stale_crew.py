@@ -4,7 +4,7 @@
 
 from support import stale_crews
 
-stale_crews.ROUND_TRIP_COUNT = 60
+stale_crews.ROUND_TRIP_COUNT = 40
 stale_crews.check_stale_crew(
     task_counts={"A": 31, "B": 20, "C": 33, "Z": 35},
     tablet_sets=["B", "A", "BC"],

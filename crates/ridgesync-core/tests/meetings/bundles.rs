@@ -150,6 +150,18 @@ fn a_tablet_without_a_relay_budget_takes_only_the_causal_past_of_its_boards() {
 }
 
 #[test]
+fn a_tablet_without_a_relay_budget_takes_the_causal_past_of_another_writer() {
+    let mut fleet = Fleet::new(&["*", "a", "ab", "b"]);
+    fleet.set_relay_budget(3, 0);
+    fleet.add(1, "a");
+    fleet.run_meeting(2, 1, false);
+    fleet.add(2, "b");
+    let outcome = fleet.carry_bundle(2, "", 3);
+    assert_eq!((outcome.stored_count, outcome.refused_count), (2, 0));
+    assert_eq!(fleet.get_count(3, 'b'), Some(1));
+}
+
+#[test]
 fn a_board_that_no_peer_knows_travels_with_its_name_and_its_alerts() {
     let mut fleet = Fleet::new(&["*"]);
     let creator = fleet.add_device("n");

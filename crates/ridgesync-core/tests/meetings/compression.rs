@@ -92,6 +92,25 @@ fn an_eviction_keeps_the_used_chunks_and_the_budget_and_changes_no_slot() {
 }
 
 #[test]
+fn a_write_between_a_save_point_and_its_flush_outlasts_an_eviction() {
+    let mut fleet = Fleet::new(&["*", "A"]);
+    fleet.meet_all();
+    let add =
+        json!({"op": "add", "board": fleet.boards[&'A'], "item": "supply", "counter": "count", "delta": 1});
+    let operations: [Operation; 1] = [serde_json::from_value(add).unwrap()];
+    for device in [ARCHIVE, TABLET] {
+        // The first write copies the chunk, so the second changes an unshared one that the save point has compressed.
+        let replica = &mut fleet.replicas[device];
+        replica.commit(&operations, None, fleet.now).unwrap();
+        replica.save().unwrap();
+        replica.commit(&operations, None, fleet.now).unwrap();
+        fleet.flush(device);
+        (0..2).for_each(|_| _ = evict_slots(&mut fleet, device, 0));
+        assert_eq!(fleet.get_count(device, 'A'), Some(2), "device {device}");
+    }
+}
+
+#[test]
 fn base_snapshots_keep_no_slot_decompressed() {
     let mut fleet = create_fleet();
     for id in ["task 7", "task 700"] {

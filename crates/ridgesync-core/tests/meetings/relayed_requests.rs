@@ -1,6 +1,6 @@
 //! When a tablet asks relays for snapshots, and how long they keep its request.
 
-use ridgesync_core::ProtocolPath;
+use ridgesync_core::{BoardId, ProtocolPath};
 
 use crate::fleet::Fleet;
 use crate::gateways::{ARCHIVE, create_live_network};
@@ -141,4 +141,26 @@ fn a_tablet_does_not_download_a_staged_snapshot_again() {
     assert!(fleet.get_status(tablet).needs_snapshots);
     let download_count = byte_counts.iter().filter(|byte_count| **byte_count > 10_000).count();
     assert_eq!(download_count, 1, "byte_counts {byte_counts:?}");
+}
+
+#[test]
+fn a_full_neighborhood_takes_an_unnamed_board_before_a_long_range_of_lower_ids() {
+    let (relay, joiner, creator) = (1, 4, 5);
+    let mut fleet = Fleet::new(&["*", "X", "", "", ""]);
+    assert_eq!(fleet.add_device("B"), creator);
+    fleet.run_meeting(creator, ARCHIVE, false);
+    fleet.change_replica_set(joiner, "B", "");
+    // The first two requests leave no room for the whole of the joiner's.
+    for device in 2..=joiner {
+        let first_id = (device as u64) << 40;
+        let unknown_boards = Vec::from_iter((first_id..first_id + 249_000).map(BoardId));
+        assert!(unknown_boards.iter().all(|board| *board < fleet.boards[&'B']));
+        fleet.replicas[device].change_replica_set(&unknown_boards, &[]).unwrap();
+        fleet.flush(device);
+        fleet.run_meeting(device, relay, true);
+    }
+    let mut network = Network { relay: true, ..Network::new(fleet, ARCHIVE) };
+    network.meet_archive(relay);
+    network.fleet.run_meeting(joiner, relay, true);
+    assert_eq!(network.fleet.get_count(joiner, 'B'), Some(0));
 }

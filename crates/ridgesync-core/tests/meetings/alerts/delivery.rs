@@ -68,6 +68,18 @@ fn a_later_joiner_gets_an_alert_that_its_peer_had_withheld() {
 }
 
 #[test]
+fn a_join_in_a_live_session_brings_the_latest_alert_first() {
+    let mut network = Network { relay: false, ..Network::for_alerts(&["*", "AB", "B"]) };
+    let latest = network.fleet.send_many_alerts(ARCHIVE, "A", 300)[299];
+    network.dial_by_satellite([CREW, ARCHIVE]);
+    network.run_for(10_000);
+    let byte_count = network.links[0].byte_count + 8_000;
+    network.fleet.change_replica_set(CREW, "A", "");
+    network.run_until(100, |network| network.links[0].byte_count >= byte_count);
+    assert!(network.fleet.find_alert(CREW, latest).is_some());
+}
+
+#[test]
 fn a_join_in_a_live_session_brings_the_alerts_of_its_board() {
     let mut network = Network { relay: false, ..Network::for_alerts(&["*", "AB", "B"]) };
     let id = network.fleet.send_alert(SENDER, "A", "Evacuate");
@@ -275,6 +287,32 @@ fn a_restored_archive_gets_carried_alerts_from_a_relay_that_has_not_met_it_since
         network.meet_by_satellite([RELAY, ARCHIVE]);
         let alert_count = network.fleet.list_alerts(ARCHIVE).len();
         assert!((41..60).contains(&alert_count), "alert_count {alert_count}, byte_count {byte_count}");
+    }
+}
+
+#[test]
+fn a_restored_archive_that_has_the_alerts_gets_their_carried_acknowledgements() {
+    for has_relay_met_archive in [false, true] {
+        let mut network = Network::for_alerts(&["*", "A", "A", "Z"]);
+        let fleet = &mut network.fleet;
+        let ids = fleet.send_many_alerts(SENDER, "A", 300);
+        [SENDER, CREW].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        ids.iter().for_each(|id| fleet.acknowledge_alert(CREW, *id));
+        // Without the relay's earlier position, the archive notices the loss only by this alert in the express.
+        if !has_relay_met_archive {
+            fleet.run_clocks(3_600);
+            fleet.send_alert(CREW, "A", "Evacuate");
+        }
+        [ARCHIVE, RELAY].into_iter().for_each(|device| _ = fleet.run_meeting(CREW, device, true));
+        if has_relay_met_archive {
+            fleet.run_meeting(RELAY, ARCHIVE, true);
+        }
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        network.meet_by_satellite([RELAY, ARCHIVE]);
+        let alerts = network.fleet.list_alerts(ARCHIVE);
+        let acknowledged_count = alerts.iter().filter(|alert| !alert.acknowledged_by.is_empty()).count();
+        assert_eq!(acknowledged_count, 300, "has_relay_met_archive {has_relay_met_archive}");
     }
 }
 
