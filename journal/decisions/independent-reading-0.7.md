@@ -62,7 +62,7 @@ All changes of existing tests from deee3629 to 07be8068 were read. No Rust test 
 | The command line's two tests of `attachment add` | They pass `--field`, so nothing checked the default name. | `answers/attachment_replaces_file_with_same_name` checks it. |
 | `a_reboot_ends_a_lineage_that_no_restore_has_begun` | It is replaced by a test of the opposite rule. | The history that it protected is the first lineage case above. |
 | `check_exclusion` in `base_snapshots.rs`, for three tests | The mate now holds only the retry across the interruption, where it held both copies and its own edit. One assertion is added. | Unchanged |
-| `a_base_snapshot_outlasts_the_eviction_of_the_entries_after_it` | Its text is unchanged. But since 3da34b20 its mate can exclude the retry on arrival, before the eviction that it tests. | Not verified. The mutant "A base snapshot outlasts an eviction" decides. |
+| `a_base_snapshot_outlasts_the_eviction_of_the_entries_after_it` | Its text is unchanged. But since 3da34b20 its mate can exclude the retry on arrival, before the eviction that it tests. | It had lost its subject, and [has it back](changed-tests-0.7.md#mutants). |
 
 These have another workload, and are as strict:
 

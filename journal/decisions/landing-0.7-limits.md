@@ -37,7 +37,7 @@ The [weakened tests](restored-tests.md) have their subjects back.
 
 ## Left
 
-- The mutants of these fixes were not built. `a_base_snapshot_outlasts_the_eviction_of_the_entries_after_it` may have lost its subject, which its mutant would show.
+- The mutants of these fixes were [built later](changed-tests-0.7.md#mutants).
 - The model test of many false dates was not run on the old rule. Its black-box case was.
 - Leads without a case: with two archives an upload travels twice; a small join waits 30 s behind a large one; two of 18 recorded runs with tiny relays converged only at the archive;
   a second recovery after a detached commit may block every board of another device ([since fixed](../bugs/0.7/second-recovery-blocks-complete-board.md)).
