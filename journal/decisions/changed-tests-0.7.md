@@ -4,7 +4,7 @@
 
 A model that wrote none of these changes read them. Each experiment is one run unless a count is given.
 
-## Changes from 07be8068 to LASTCOMMIT
+## Changes from 07be8068 to ab837e34
 
 | test | change | verdict | shown by |
 |---|---|---|---|
@@ -12,6 +12,7 @@ A model that wrote none of these changes read them. Each experiment is one run u
 | `created_board_restarts_bundle` | fa942b08 deleted it, since it passes only in its last round trip. | **Its fix has no test,** as [its entry](../bugs/0.7/fallback-repeats-downloads.md) says. A case without any margin was not restored. | It still takes 40 of 40. |
 | `blocked_join_fills_small_gateway` | Ten fleets must meet the same limit. | Stricter | Release 0.6.0 fails. |
 | `log_mirror_keeps_space_from_checkpoint` | 20 commits instead of 1,000, and one attempt instead of four. An empty log mirror no longer excuses it, and both meetings must complete. | Stricter for the open fault. The fixed one refused the first commit, so 20 show it. A refusal only after the 20th would now be missed. | Both meetings fail. |
+| The same, later | Its disk has 350 MiB instead of 320. | As strict for the log mirror, which at 320 MiB is already empty. That its author saw 1 of 13 first meetings fail there, since the reserve is held beside the checkpoint's space, now has no test. | Without the fix, 2 of 2 runs fail at 350 MiB. With it, the log mirror ends at 16 MiB, and at 0 in two passing runs at 320. |
 | `history_page_lists_tie_winner_as_lost` | The set-up repeats until both edits are in one second. The check runs once. | As strict | By reading. No release has its defect, and 0.4.0 fails it by another. |
 | `progress/short_round_trip`, for `links/short_round_trip` | The same fleet and ratio. Time runs ten times slower, and a reconnect does not relay. | As strict for the link's class. It no longer shows a delay of over 500 ms that CPU time causes. `a_tablet_that_stalls_during_its_claim_follows_the_mate_that_leads_meanwhile` has such a stall. | Release 0.3.0 fails with 1,043 kB against 151 kB. |
 | `every_device_shows_what_the_released_binary_showed` | The mate must show the converged value of the retried item, where it had to show the retry's. | As strict: one exact value, which is the right one | By reading |
