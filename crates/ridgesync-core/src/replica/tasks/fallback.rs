@@ -186,10 +186,11 @@ fn count_round(staging: &mut Staging<impl Store>, round_start: RoundStart) -> Re
     if awaited.is_empty() {
         return Ok(());
     }
-    let staged_bytes = state.snapshots().count_staged_bytes(&match awaited.is_stale {
-        true => awaited.joining.union(state.active()),
-        false => awaited.joining.clone(),
-    });
+    let stale_boards = match awaited.is_stale {
+        true => earlier.map_or(state.active(), |wait| &wait.stale_boards).clone(),
+        false => BoardSet::default(),
+    };
+    let staged_bytes = state.snapshots().count_staged_bytes(&awaited.joining.union(&stale_boards));
     let has_stalled = |wait: &&FallbackWait| {
         wait.blockage == awaited && staged_bytes <= wait.staged_bytes + wait.staged_bytes / PROGRESS_DIVISOR
     };
@@ -197,7 +198,7 @@ fn count_round(staging: &mut Staging<impl Store>, round_start: RoundStart) -> Re
         Some(wait) => {
             FallbackWait { round_start, round_count: wait.round_count.saturating_add(1), ..wait.clone() }
         }
-        None => FallbackWait { blockage: awaited, round_start, round_count: 0, staged_bytes },
+        None => FallbackWait { blockage: awaited, round_start, round_count: 0, staged_bytes, stale_boards },
     };
     if wait.round_count < state.settings().tuning.max_stalled_round_count || own.version.ack.is_some() {
         return record_event(staging, FallbackEvent::WaitSet(Some(wait)));

@@ -118,25 +118,27 @@ impl RelayBudget<'_> {
         self.state.whole().difference(self.state.visible()).difference(self.state.archived())
     }
 
-    /// The cuts up to which history is evicted, roughly ascending. After the last retention checkpoint, each leaves half
-    /// of the known cuts that the one before left, so that what has just arrived can still be passed on. The cuts of
-    /// the oldest and the latest carried snapshot are among them, since it is of no use without the history that follows
-    /// it. The last is `evictable`.
+    /// The cuts up to which history is evicted, roughly ascending. After the last retention checkpoint, each is the latest
+    /// known cut that leaves half of the entries that the one before left, or else the next known cut. So what has just
+    /// arrived can still be passed on. The cuts of the oldest and the latest carried snapshot are among them, since it is of
+    /// no use without the history that follows it. The last is `evictable`.
     pub fn list_eviction_cuts(&self, evictable: Cut) -> Vec<Cut> {
         let mut cuts = vec![self.state.retention.relay_floor().meet(&evictable)];
         cuts.extend(self.state.retention.checkpoints().iter().map(|(_, cut)| cut.clone()));
         let start = cuts[0].join(&cuts[cuts.len() - 1]);
-        let later: Vec<&Cut> = self
-            .state
-            .remote
-            .cuts()
-            .iter()
-            .map(|known| &known.cut)
-            .filter(|cut| !cut.is_subset(&start))
-            .collect();
-        let kept_counts = std::iter::successors(Some(later.len() / 2), |count| Some(count / 2));
-        let halves = kept_counts.take_while(|count| *count > 0).map(|count| later[later.len() - count - 1]);
-        cuts.extend(halves.map(|cut| cut.meet(&evictable)));
+        // Known cuts are in the order of their arrival, in which the end of a catch-up can precede the steps to it.
+        let history = evictable.difference(&start);
+        let known = self.state.remote.cuts().iter().map(|known| &known.cut);
+        let by_kept_count: BTreeMap<u64, &Cut> =
+            known.map(|cut| (history.difference(cut).count_dots(), cut)).collect();
+        let mut previous_count = history.count_dots();
+        while let Some((&(kept_count @ 1..), cut)) =
+            (by_kept_count.range(previous_count.div_ceil(2)..previous_count).next())
+                .or_else(|| by_kept_count.range(..previous_count).next_back())
+        {
+            previous_count = kept_count;
+            cuts.push(cut.meet(&evictable));
+        }
         let carried = self.collect_cached_boards();
         let list_carried_cuts =
             || self.state.snapshots.list_staged_cuts(&carried).map(|cut| cut.meet(&evictable));

@@ -160,6 +160,8 @@ pub(crate) struct FallbackWait {
     /// The number of rounds since the last progress, and the bytes of its staged snapshots then.
     pub round_count: u8,
     pub staged_bytes: u64,
+    /// The active boards at the start of the wait, if it is for a rebase. The snapshot of a later board is no progress.
+    pub stale_boards: BoardSet,
 }
 
 /// Invariant: each flow belongs to the present attempt of an open request, and to its acknowledged bundle if it has one. It starts
