@@ -1,5 +1,5 @@
 """Expected: a relay that exceeds its budget evicts the oldest history, and still passes on the latest, which fits (B2).
-In the faulty build it takes its known cuts in the order of their arrival, and evicts up to the latest one.
+0.6.0: it takes its known cuts in the order of their arrival, and evicts up to the latest one.
 In the control the relay's budget holds all history.
 """
 
@@ -26,7 +26,7 @@ courier = add_holder(fleet, "courier", relay)
 set_clocks_and_wait(fleet, 100)
 seeds = itertools.count()
 
-# Each number is the edits that the courier downloads in one meeting. It passes those of a round on as one step each.
+# Each number is the edits that the courier downloads in one meeting. It passes them on in steps that end at those cuts.
 for round_index, edit_counts in enumerate([[26], [2, 2, 2]]):
     for edit_count in edit_counts:
         for _ in range(edit_count):

@@ -91,6 +91,9 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
     let dots = Some(dots.difference(state.whole()).difference(state.relay().oversized_dots()))
         .filter(|dots| !dots.is_empty())?;
+    if state.role().is_archive() {
+        return request_entries(dots, u64::MAX);
+    }
     let byte_limit = state.budget().count_claimable_bytes().min(count_evictable_budget_bytes(state));
     let reserve_bytes = state.budget().get_relay_reserve_bytes();
     let can_displace_refill =
