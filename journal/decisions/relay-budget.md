@@ -33,7 +33,7 @@ Boards that together exceed a relay's room stalled too, which a season's camp re
 | The fixes above | 4 of 60 |
 | Only whole entries are kept for a refill; trimmed ones had filled the relay. I also cut the test's writes during delivery from 1,000 to 20 B, taking the rest for a lack of capacity. | 12 of about 220 |
 | An inventory passes on what is upstream, since a full relay in the middle takes none of it. A relay serves the history above its floor to a peer whose request starts below it. | 7 of about 1,200 |
-| Eviction leaves the latest half of the known cuts, instead of nothing | 6 of about 800: no measured gain by itself |
+| Eviction leaves the latest half of the known cuts, instead of nothing. [It now counts entries](../bugs/0.7/full-relay-evicts-latest-history.md). | 6 of about 800: no measured gain by itself |
 | A relay serves the history after any gap, not only after its floor. Before, one eviction upstream left every relay behind it without history until retention moved its own floor. | 2 of 900 |
 | A stale tablet whose snapshots do not match asks for all again, at a later cut. Replacing only the older ones had left the others behind in turn. Outdated snapshots give way to new ones. | 1 of 200 with 1,000 B |
 | A stale crew mate's snapshot does not replace a later one, and a sender gives the latest the room. | 2 of 3,900 with 1,000 B |

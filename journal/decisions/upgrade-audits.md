@@ -48,10 +48,33 @@ The slow campaign `coalescing` from 0.3.0 failed on seed 40, since one state tra
 their tasks passed afterwards gives 1.35 MB, and the archive's boards had 1.52 MB. A move of 0.3.0 leaves the values on its source, and translation keeps them. So the boards are large, and the transfer is not slow.
 Removing those values would change what a late operation of 0.3.0 meets. It was not tried, and that seed can still fail.
 
+## An open join after four round trips
+
+`gateways` from 0.4.0 (seed 1) failed once at a load of 175, and then passed 24 times. Copies of its directories finished in one more round trip, so continuing them showed nothing.
+Opening each device's database at every second commit of its write-ahead log gave the states of the last two round trips:
+
+| round trip | the tablet | cause |
+|--:|---|---|
+| 2 | Is current. The relays have not fetched the board that it joins. | [Its request omitted that board](../bugs/0.7/outdated-join-snapshot-is-not-requested.md), of which it had a useless snapshot. |
+| 3 | Is stale again. The relay has the board, and drops it on the tablet's new request. | The same, after [the relay had evicted all its history](../bugs/0.7/full-relay-evicts-latest-history.md). The eviction's cuts are inferred from the relay's stored list. |
+| 4 | Is current, and asks for the board. | |
+
+The load only made the round trips longer, so the clients wrote more during each. *Wrong guess: the courier's full budget kept the board out.* All boards together took under 200 kB.
+
+A variant gave every relay 600 kB, kept the first camp offline for nine days, and paused 0.4 s before each meeting of the check on day 11. Its traces showed both causes again, and
+[a third](../bugs/0.7/archive-without-budget-takes-no-relayed-edit.md), which stalled one run for all ten round trips that it allowed.
+
+| build | 1 round trip | 2 | 3 | more |
+|---|--:|--:|--:|--:|
+| Before | 19 | 17 | 3 | 0 |
+| With the first two fixes | 53 | 48 | 5 | 1, from the third cause |
+
+These runs are too few to show a change in a failure that rare. The audit's limit of four is unchanged. The guarantees give it only as the usual bound, so another cause can still exceed it.
+
 ## Limits
 
 - By reasoning, a meeting on an uplink can still skip its final check after a late upload. Two metered variants of the case did not show it. A forced check would cost each such meeting a round trip and the archive a plan.
 - Not traced: in one of about 14 runs of `gateways` from 0.3.0 with 2, 4 or 12 tasks per board (seed 503), a provisional crew behind the courier still had open joins after the four allowed round trips. Its boards had been replaced several
-  times while its clients wrote. Copies of its directories finished in one more round trip, without writes.
+  times while its clients wrote. Copies of its directories finished in one more round trip, without writes. That fits [the causes above](#an-open-join-after-four-round-trips), but does not prove them.
 - A provisional archive restores no expired value of an id with several creates, or of a task that 0.4 or 0.5 has given a birth. Such a task is pending until translation.
 - An untranslated edit does not tell a provisional device which of two namesakes its author saw. If the author saw only the one with the earlier create, and the other had arrived before the edit, the edit shows on the other until snapshots arrive.

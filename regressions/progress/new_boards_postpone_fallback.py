@@ -40,5 +40,6 @@ for round_index in range(2 * DAY_COUNT):
     complete_meeting(courier, gateway)
     if is_shown := "order" in tablet.read_items(board):
         break
+fleet.close()
 print("round trips:", round_index + 1)
 check_condition(is_shown, f"the tablet lacks the edit after {2 * DAY_COUNT} round trips in {DAY_COUNT} days")
