@@ -129,10 +129,12 @@ impl RelayBudget<'_> {
         // Known cuts are in the order of their arrival, in which the end of a catch-up can precede the steps to it.
         let history = evictable.difference(&start);
         let known = self.state.remote.cuts().iter().map(|known| &known.cut);
-        let by_kept_count: BTreeMap<u64, &Cut> =
-            known.map(|cut| (history.difference(cut).count_dots(), cut)).collect();
+        let by_kept_count: BTreeMap<u64, &Cut> = known
+            .map(|cut| (history.difference(cut).count_dots(), cut))
+            .filter(|(count, _)| *count > 0)
+            .collect();
         let mut previous_count = history.count_dots();
-        while let Some((&(kept_count @ 1..), cut)) =
+        while let Some((&kept_count, cut)) =
             (by_kept_count.range(previous_count.div_ceil(2)..previous_count).next())
                 .or_else(|| by_kept_count.range(..previous_count).next_back())
         {
