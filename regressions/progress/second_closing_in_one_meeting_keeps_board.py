@@ -1,6 +1,6 @@
 """Expected: a tablet keeps a board that was closed before its join only until that is reopened and closed again (I31),
 also if one meeting brings both changes. In the control a meeting lies between them.
-Without the fix: the tablet never shows the board open, so it keeps it for good.
+Open: the tablet never shows the board open, so it keeps it for good.
 """
 
 from support.api import find_board_info, update_board

@@ -6,7 +6,7 @@ use ridgesync::http::client::Client;
 use ridgesync::http::query_types::QueryRequest;
 use ridgesync::http::types::Value;
 use ridgesync::query::{Condition, Operand, Operator};
-use ridgesync::text::parse_decimal;
+use ridgesync::text::{has_leading_zero, parse_decimal};
 
 use crate::fields::parse_value;
 use crate::interchange::parse_header;
@@ -63,11 +63,10 @@ fn parse_list(text: &str) -> Result<Vec<Option<Value>>> {
 /// but one with a leading zero, such as `0600`, stays text.
 fn parse_operand(text: &str, op: Operator) -> Option<Value> {
     let is_bound = !matches!(op, Operator::Eq | Operator::Ne | Operator::In);
-    let has_leading_zero = matches!(text.trim_start_matches(['+', '-']).as_bytes(), [b'0', b'0'..=b'9', ..]);
     let bound = serde_json::from_str(text)
         .ok()
         .or_else(|| parse_decimal(text))
-        .filter(|_| is_bound && !has_leading_zero);
+        .filter(|_| is_bound && !has_leading_zero(text));
     (text != "null").then(|| bound.unwrap_or_else(|| parse_value(text)))
 }
 

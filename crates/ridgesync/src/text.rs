@@ -50,6 +50,11 @@ pub fn parse_decimal(text: &str) -> Option<Value> {
     integer.or_else(|| text.parse().ok().filter(|number: &f64| number.is_finite()).map(Value::Float))
 }
 
+/// Whether `text` starts like `0600` or `-07`, which no client stores as a number.
+pub fn has_leading_zero(text: &str) -> bool {
+    matches!(text.trim_start_matches(['+', '-']).as_bytes(), [b'0', b'0'..=b'9', ..])
+}
+
 /// A query that matches if each of its words, in any order, is part of one of the searched texts.
 #[derive(Clone, Debug)]
 pub struct Search {

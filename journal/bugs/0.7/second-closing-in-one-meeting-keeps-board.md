@@ -1,17 +1,20 @@
-# A tablet kept a board whose reopening and second closing arrived together
+# A tablet keeps a board whose reopening and second closing arrive together
 
-**Found by** an independent model tester of the core, on real nodes. 0.6.0 has it too.
+**Open.** Found by an independent model tester of the core, on real nodes. 0.6.0 has it too.
 
-**How it showed.** A tablet had joined a closed board. One meeting brought a reopening and the next closing, and the tablet kept the board for good.
+**How it shows.** A tablet has joined a closed board. One meeting brings a reopening and the next closing, and the tablet keeps the board for good.
 
-**Cause.** A leave needed a flush that showed the board open.
+**Cause.** A leave needs a flush that shows the board open.
 
-**Fix.** A board that is kept since it was first shown closed records the stamp of that closing. A later reopening in the board's label then counts as having shown it open.
+**The attempt** is in c9c02920, e071dc4f and 574f6aaf. A kept board recorded the stamp of its closing, and a later reopening in the board's label counted as having shown it open. The case passed, but not after a state transfer.
 
-A later tester showed that a board which was kept since 0.6.0 had no such stamp. It now takes that of the flushed board (`progress/upgraded_tablet_keeps_board_after_second_closing`).
+**It was undone.** That stamp can be older than the join, and a tester made tablets leave boards that they should keep, which is worse:
 
-**Left.** A state transfer brings only the second closing, which the tablet cannot tell from a concurrent one. It then keeps the board, which is the safe side. `progress/second_closing_in_state_transfer_keeps_board` is its expected failure.
+| history | case |
+|---|---|
+| The first copy is an outdated holder's, and the reopening and the second closing precede the join. | `progress/earlier_second_closing_leaves_joined_board` |
+| Release 0.6.0 has recorded a closing that the tablet listed before the join. A rename follows the upgrade. | `progress/rename_leaves_closed_board_after_upgrade` |
 
-**Test.** `progress/second_closing_in_one_meeting_keeps_board`.
+An exact rule needs the archives' latest closing at the time of the join, which an offline tablet does not have.
 
-**Cost.** If the first copy is older than a reopening and a second closing that both precede the join, the tablet now leaves the board. It did so before only if they arrived apart.
+**Test.** `progress/second_closing_in_one_meeting_keeps_board`, an expected failure.

@@ -53,7 +53,7 @@ pub(crate) fn convert_labels(released: ReleasedLabels, state: &State, store: &dy
     let boards = state.directory().boards().union(&released.closed_values.keys().copied().collect());
     let mut events = vec![DirectoryEvent::BoardsLabeled(boards.iter().map(convert_label).collect()).into()];
     for (&board, slots) in state.boards().iter().filter(|(_, slots)| slots.is_closed()) {
-        let closing = Closing::default().follow_board(slots, released.leaving_boards.contains(board), None);
+        let closing = Closing::default().follow_board(slots, released.leaving_boards.contains(board));
         events.push(ReplicaSetEvent::ClosingChanged(board, closing).into());
     }
     events

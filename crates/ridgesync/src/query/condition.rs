@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::values::{ValueKey, decode_text, find_values};
-use crate::text::{Accents, parse_decimal};
+use crate::text::{Accents, has_leading_zero, parse_decimal};
 
 /// Every integer below this magnitude is exact as an `f64`.
 const MIN_INEXACT_INTEGER: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
@@ -130,6 +130,8 @@ pub(super) struct Predicate {
     bound: Option<ValueKey>,
     /// Whether text that is a decimal number is compared with `bound` as that number.
     is_text_parsed: bool,
+    /// The number that a text `bound` such as `0600` spells, with which numbers are compared.
+    numeric_bound: Option<ValueKey>,
 }
 
 impl Predicate {
@@ -147,8 +149,22 @@ impl Predicate {
         operands.sort_by(|(left, _), (right, _)| left.compare(right));
         let bound = operands.first().and_then(|(_, value)| ValueKey::for_order(value.as_ref()));
         let is_text_parsed = coerce_text && matches!(bound, Some(ValueKey::Number(..)));
+        let numeric_bound = match values {
+            [Some(Value::Text(text))] if coerce_text && has_leading_zero(text) => {
+                parse_decimal(text).and_then(|number| ValueKey::for_order(number.as_ref()))
+            }
+            _ => None,
+        };
         let has_absent_operand = values.contains(&None);
-        Self { field: field.to_owned(), op, operands, has_absent_operand, bound, is_text_parsed }
+        Self {
+            field: field.to_owned(),
+            op,
+            operands,
+            has_absent_operand,
+            bound,
+            is_text_parsed,
+            numeric_bound,
+        }
     }
 
     pub fn field(&self) -> &str {
@@ -190,6 +206,9 @@ impl Predicate {
             return Some(Ordering::Equal);
         }
         let (key, bound) = (ValueKey::for_order(value)?, self.bound.as_ref()?);
+        if let (ValueKey::Number(..), Some(numeric_bound)) = (&key, &self.numeric_bound) {
+            return Some(key.compare(numeric_bound));
+        }
         match (discriminant(&key) == discriminant(bound)).then(|| key.compare(bound))? {
             Ordering::Equal => Some(ValueKey::new(value, Accents::Keep)?.compare(&self.operands.first()?.0)),
             order => Some(order),

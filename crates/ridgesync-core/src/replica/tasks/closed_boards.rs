@@ -37,17 +37,8 @@ pub fn update_closing(
     let earlier = staging.state.replica_set().closings().get_closing(board);
     let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
     if let Some(slots) = staging.state.boards().get(&board) {
-        let earlier_slots = staging.flushed().boards().get(&board);
-        let was_open = earlier_slots.is_some_and(|earlier| !earlier.is_closed());
-        // Store format 6 keeps a closed board under the default rule, without the stamp of its closing.
-        if let Some(earlier_slots) = earlier_slots.filter(|_| !was_open && new_rule.is_none())
-            && closing.rule == KeepRule::IfFirstShownClosed
-        {
-            closing = closing.follow_board(earlier_slots, false, None);
-        }
-        // A first copy that arrives closed is kept, whatever has preceded its closing.
-        let reopening_stamp = earlier_slots.and_then(|_| staging.state.find_reopening_stamp(board));
-        closing = closing.follow_board(slots, was_open, reopening_stamp);
+        let was_open = staging.flushed().boards().get(&board).is_some_and(|earlier| !earlier.is_closed());
+        closing = closing.follow_board(slots, was_open);
     }
     if closing == earlier { Ok(()) } else { staging.record(ReplicaSetEvent::ClosingChanged(board, closing)) }
 }

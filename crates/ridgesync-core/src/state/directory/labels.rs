@@ -243,13 +243,6 @@ impl State {
         }
     }
 
-    /// The stamp of the latest reopening in the label of `board` that counts.
-    pub fn find_reopening_stamp(&self, board: BoardId) -> Option<Stamp> {
-        self.list_counted_updates(board)
-            .find(|update| update.value == LabelValue::Closed(false))
-            .map(|update| update.stamp)
-    }
-
     /// The label of `board` without the updates that have no dot, unless the board proves that they are not written off.
     pub fn collect_proven_label(&self, board: BoardId) -> Label {
         let slots = self.boards().get(&board).filter(|_| !self.replacements.shows_written_off());

@@ -14,7 +14,7 @@ pub(crate) enum KeepRule {
     /// The board is kept if it is closed when it is first shown.
     #[default]
     IfFirstShownClosed,
-    /// The tablet listed the closing with this stamp at the join, or first showed the board with it. The board is kept until it shows a later reopening.
+    /// The tablet listed the closing with this stamp at the join. The board is kept until it shows a later reopening.
     UntilReopened(Stamp),
     Always,
     Never,
@@ -51,32 +51,20 @@ pub(crate) struct AutomaticLeave {
 pub(crate) struct Closings(OrdMap<BoardId, Closing>);
 
 impl Closing {
-    /// The value once the board shows `slots`. `was_open` is whether it has been shown open until now. `reopening_stamp`
-    /// is that of the latest reopening in its label, which `slots` lack if a closing has followed it.
-    pub fn follow_board(
-        self,
-        slots: &BoardState,
-        mut was_open: bool,
-        reopening_stamp: Option<Stamp>,
-    ) -> Self {
-        let closing_stamp =
-            slots.list_updates().find(|(_, update)| update.closed == Some(true)).map(|(stamp, _)| stamp);
+    /// The value once the board shows `slots`. `was_open` is whether it has been shown open until now.
+    pub fn follow_board(self, slots: &BoardState, was_open: bool) -> Self {
         let is_reopened_after = |closed_stamp| {
             slots.list_updates().any(|(stamp, update)| update.closed == Some(false) && stamp > closed_stamp)
         };
         let rule = match self.rule {
             KeepRule::UntilReopened(stamp) if is_reopened_after(stamp) => KeepRule::default(),
-            KeepRule::UntilReopened(stamp)
-                if Some(stamp) < reopening_stamp && reopening_stamp < closing_stamp =>
-            {
-                was_open = true;
-                KeepRule::default()
+            KeepRule::JoinedAt(joined_s) => {
+                match slots.list_updates().find(|(_, update)| update.closed == Some(true)) {
+                    Some((stamp, _)) if stamp.seconds() <= joined_s => KeepRule::UntilReopened(stamp),
+                    Some(_) => KeepRule::default(),
+                    None => self.rule,
+                }
             }
-            KeepRule::JoinedAt(joined_s) => match closing_stamp {
-                Some(stamp) if stamp.seconds() <= joined_s => KeepRule::UntilReopened(stamp),
-                Some(_) => KeepRule::default(),
-                None => self.rule,
-            },
             rule => rule,
         };
         let is_closed = slots.is_closed();
@@ -86,11 +74,6 @@ impl Closing {
             }
             KeepRule::UntilReopened(_) | KeepRule::Always | KeepRule::WhileFollowed => false,
             KeepRule::Never => is_closed,
-        };
-        let rule = match (rule, closing_stamp) {
-            (KeepRule::IfFirstShownClosed, Some(stamp)) if !is_leaving => KeepRule::UntilReopened(stamp),
-            (KeepRule::UntilReopened(listed), Some(stamp)) => KeepRule::UntilReopened(stamp.max(listed)),
-            _ => rule,
         };
         Self {
             rule,
