@@ -102,6 +102,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
 | [notice-exchange](decisions/notice-exchange.md) | Peers compare ranges of keys in turns of limited length, and send each missing notice as soon as the lower keys are settled. The notices of other boards follow a tablet's own edits. |
 | [operations](decisions/operations.md) | A backup reads the data directory through a SQLite snapshot, outside the API. A delegate is an intermediate certificate with a range of indexes, which one notice revokes. |
+| [pre-0.7-results](decisions/pre-0.7-results.md) | The figures that the manual published until 0.7.0, for 0.5.0 and for a development build without that release's fixes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [promises-0.7](decisions/promises-0.7.md) | The manual's promises for attachments, restricted boards, assignments, generated ids, backups, bundles and enrollment, with the ids that the cases use. |
 | [reading-format-6](decisions/reading-format-6.md) | The present types read format 6, and a thread-local flag tells them which fields it lacks. |
@@ -119,6 +120,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [release-0.5-results](decisions/release-0.5-results.md) | Every figure that the manuals of 0.4.0 and 0.5.0 published. |
 | [release-0.6-results](decisions/release-0.6-results.md) | Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out. |
 | [release-0.6](decisions/release-0.6.md) | New simulator seeds, repeated runs of the checks on real nodes, and the installation outside the checkout. |
+| [release-0.7-results](decisions/release-0.7-results.md) | Every run of 0.7.0 against 0.6.0 and the baseline, with the choices of method and what was left out. |
 | [repair-backoff](decisions/repair-backoff.md) | A random wait before a tablet's repair gave a third of the repairs in simulations, but tasks were pending up to twice as long. **It was undone,** and is in bd347276. |
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |
@@ -211,6 +213,8 @@ Each has a file of its own.
 - [A file that confirmed an attachment had "nothing new"](bugs/0.7/attachment-confirmation-called-redundant.md)
 - [`attachment add` replaced an earlier file with the same name](bugs/0.7/attachment-replaces-file-with-same-name.md)
 - [An attachment without room was reported as not offered](bugs/0.7/attachment-without-room-seems-unoffered.md)
+- [A node exited if it found damage during a backup](bugs/0.7/backup-blocks-rebuild.md)
+- [A backup deleted the write-ahead log of an empty database file](bugs/0.7/backup-deletes-write-ahead-log.md)
 - [`--data-dir BACKUP` acted on the live node](bugs/0.7/backup-directory-selects-live-node.md)
 - [A verified backup lacked acknowledged commits](bugs/0.7/backup-lacks-acknowledged-commits.md)
 - [`backup` failed on a read-only disk](bugs/0.7/backup-of-read-only-directory.md)
@@ -223,6 +227,7 @@ Each has a file of its own.
 - [Long board names stalled short meetings without end](bugs/0.7/board-names-need-unbroken-window.md)
 - [The rows of the stamp bounds filled short windows](bugs/0.7/bound-rows-fill-short-windows.md)
 - [A bound with a leading zero omitted text](bugs/0.7/bound-with-leading-zero.md)
+- [A bundle that did not fit the disk ended every meeting](bugs/0.7/bundle-import-ends-meetings.md)
 - [A burst or a fast clock hid later alerts](bugs/0.7/burst-or-fast-clock-hides-later-alert.md)
 - [Activity in the camp made the travelling reply useless](bugs/0.7/camp-activity-voids-reply.md)
 - [A catch-up took two to three times its backlog in memory](bugs/0.7/catch-up-reads-whole-backlog.md)
@@ -275,6 +280,7 @@ Each has a file of its own.
 - [Four fast clocks misordered later edits](bugs/0.7/four-fast-clocks-misorder-edits.md)
 - [An archive's writer got four uploads at a time instead of 96](bugs/0.7/four-uploads-at-a-time.md)
 - [A full disk discarded revocations and other notices](bugs/0.7/full-disk-drops-notices.md)
+- [A full disk kept the bundles of other tablets](bugs/0.7/full-disk-keeps-bundles.md)
 - [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
 - [A full dispatcher evicted the alert that it had just sent](bugs/0.7/full-dispatcher-evicts-its-newest-alert.md)
 - [A live relay with a nearly full budget stopped passing edits on](bugs/0.7/full-relay-skips-neighborhood.md)
@@ -298,6 +304,7 @@ Each has a file of its own.
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
 - [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
+- [`last_change` took a move for a later edit with the same stamp](bugs/0.7/last-change-equal-stamp.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
 - [A late edit of 0.3.0 showed on a namesake with a later create](bugs/0.7/late-edit-shows-on-later-create.md)
 - [A file that a meeting has overtaken inflates every export](bugs/0.7/late-file-inflates-every-export.md)
@@ -308,8 +315,9 @@ Each has a file of its own.
 - [A live follower does not hear of a reopening](bugs/0.7/live-follower-misses-reopening.md)
 - [A live session never repeated an offer, a download or a request](bugs/0.7/live-session-never-repeats-attachment-step.md)
 - [The log mirror filled an upgraded archive's disk](bugs/0.7/log-mirror-fills-disk.md)
-- [During a backup an archive refused commits while its log mirror grew (meetings still fail)](bugs/0.7/log-mirror-keeps-checkpoint-space.md)
-- [The log mirror keeps the space of an archive's rebuild (open)](bugs/0.7/log-mirror-keeps-rebuild-space.md)
+- [The log mirror kept the space of a bundle's import](bugs/0.7/log-mirror-keeps-bundle-space.md)
+- [During a backup an archive refused commits and uploads while its log mirror grew](bugs/0.7/log-mirror-keeps-checkpoint-space.md)
+- [The log mirror kept the space of an archive's rebuild](bugs/0.7/log-mirror-keeps-rebuild-space.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [After a lost causal past, a tablet refuses writes on a board that was created later (open)](bugs/0.7/lost-past-blocks-later-board.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)
@@ -352,11 +360,14 @@ Each has a file of its own.
 - [A request on the second board of a repeated creation counts twice](bugs/0.7/retry-on-duplicate-board-draws-twice.md)
 - [A returned snapshot misjudged which commit was the retry](bugs/0.7/returned-snapshot-misjudges-retry.md)
 - [A task that has returned to its first board gets a false date](bugs/0.7/returned-task-gets-false-date.md)
+- [A restored tablet that lost only its database refused writes on all boards](bugs/0.7/returned-transaction-blocks-writes.md)
 - [`assignment set` printed "Saved" for a used request id](bugs/0.7/reused-request-id-of-assignment.md)
 - [A reused request id reported a new board](bugs/0.7/reused-request-id-reports-created-board.md)
 - [A running logger aborted a Python app at exit](bugs/0.7/running-logger-aborts-exit.md)
 - [A search missed an attachment's name](bugs/0.7/search-omits-shown-attachment-name.md)
-- [A tablet kept a board whose reopening and second closing arrived together](bugs/0.7/second-closing-in-one-meeting-keeps-board.md)
+- [A tablet keeps a board whose reopening and second closing arrive together](bugs/0.7/second-closing-in-one-meeting-keeps-board.md)
+- [An archive's own entries can fill a small tablet (open)](bugs/0.7/second-copies-fill-small-tablet.md)
+- [A second recovery hid a detached commit, and blocked every board of another device](bugs/0.7/second-recovery-blocks-complete-board.md)
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
 - [An upload named a slot by its hash although only a raw entry had created it](bugs/0.7/slot-hash-follows-raw-entry.md)
 - [Slow uploads made tablets redial again and again](bugs/0.7/slow-upload-causes-redials.md)
@@ -374,7 +385,8 @@ Each has a file of its own.
 - [Every tablet of a meeting writes the same repairs](bugs/0.7/tablets-repeat-repairs.md)
 - [A move after a written-off move showed the task twice](bugs/0.7/task-twice-after-written-off-move.md)
 - [After a trim of the mirror, a lost causal past blocked boards that lacked nothing](bugs/0.7/trim-drops-board-heads.md)
-- [A tablet's memory grows with its backlog when an archive confirms it](bugs/0.7/trim-reads-whole-mirror.md)
+- [An archive trimmed its mirror although its log mirror lacked the entries](bugs/0.7/trim-ignores-suspended-log-mirror.md)
+- [A tablet's memory grew with its backlog when it met an archive](bugs/0.7/trim-reads-whole-mirror.md)
 - [A trimmed or repaired mirror forgot request outcomes](bugs/0.7/trimmed-mirror-forgets-request.md)
 - [Two authors of one attachment behind a courier were never confirmed](bugs/0.7/two-authors-reset-attachment-confirmation.md)
 - [The stream of unacknowledged alerts omitted the acknowledgement](bugs/0.7/unacknowledged-stream-omits-acknowledgement.md)
@@ -383,6 +395,7 @@ Each has a file of its own.
 - [Tasks that had never moved filled the bounds of a short meeting](bugs/0.7/unmoved-tasks-fill-bounds.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
+- [A tablet that relays nothing never asked for a missing past](bugs/0.7/unrelaying-tablet-never-asks.md)
 - [After an upgrade or a restore, a lost database hid an archive's commits](bugs/0.7/upgraded-archive-hides-commit.md)
 - [An upgraded tablet counts as once restored](bugs/0.7/upgraded-tablet-counts-as-restored.md)
 - [An archive's long entry never got a new holder on an uplink](bugs/0.7/uplink-peer-gets-no-second-copy.md)
