@@ -39,6 +39,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [catch-up-cpu](decisions/catch-up-cpu.md) | Recent history indexed by board, 16 planners, and cheaper coalescing and sets: 8 times faster among 40,000 writers, and 8 to 19% among 4,000. |
 | [catch-up-floor](decisions/catch-up-floor.md) | How far a lossless catch-up can shrink. **Superseded** by state-transfer-codec. |
 | [catch-up-memory](decisions/catch-up-memory.md) | A plan reserves its entries' length before it reads them. What does not fit is sent as steps that read the log in batches. |
+| [changed-tests-0.7](decisions/changed-tests-0.7.md) | One limit had been raised, and is restored. One test had lost its subject. Of 74 mutants, eight passed the tests near their code. Seven of those now fail a test. |
 | [checker-rules](decisions/checker-rules.md) | The checker's rules |
 | [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times, and a stamp is a list of times. |
 | [coalesced-catch-up](decisions/coalesced-catch-up.md) | Coalesced steps, beside snapshots. **Superseded** by state-transfer. |
@@ -208,6 +209,7 @@ Each has a file of its own.
 - [A restored archive never asked a tablet behind a relay for an attachment](bugs/0.7/archive-never-asks-behind-relay.md)
 - [An archive repaired again after a restart](bugs/0.7/archive-repairs-again-after-restart.md)
 - [An archive overflowed its stack on the request of a tablet without an active board](bugs/0.7/archive-replans-without-end.md)
+- [An archive with a relay budget of 0 took no carried entries](bugs/0.7/archive-without-budget-takes-no-relayed-edit.md)
 - [An archive that lost its database hid its own commits](bugs/0.7/archive-without-database-hides-commit.md)
 - [The console's assignment form listed assigned boards as unchecked for a moment](bugs/0.7/assignment-form-lists-unchecked.md)
 - [A file that confirmed an attachment had "nothing new"](bugs/0.7/attachment-confirmation-called-redundant.md)
@@ -283,6 +285,7 @@ Each has a file of its own.
 - [A full disk kept the bundles of other tablets](bugs/0.7/full-disk-keeps-bundles.md)
 - [An upgrade on a full disk hid conflicts](bugs/0.7/full-disk-upgrade-hides-conflicts.md)
 - [A full dispatcher evicted the alert that it had just sent](bugs/0.7/full-dispatcher-evicts-its-newest-alert.md)
+- [A full relay evicted the history that had just arrived](bugs/0.7/full-relay-evicts-latest-history.md)
 - [A live relay with a nearly full budget stopped passing edits on](bugs/0.7/full-relay-skips-neighborhood.md)
 - [A full tablet evicted a new alert on arrival](bugs/0.7/full-tablet-evicts-newest-alert.md)
 - [A full tablet deleted the only copy of its acknowledgement](bugs/0.7/full-tablet-evicts-own-acknowledgement.md)
@@ -326,10 +329,12 @@ Each has a file of its own.
 - [A misspelled guard committed unguarded](bugs/0.7/misspelled-guard-is-ignored.md)
 - [A moved substitute beat the reissued value that it stood for](bugs/0.7/moved-substitute-beats-reissue.md)
 - [A NaN filter matched every number](bugs/0.7/nan-filter-matches-every-number.md)
+- [New boards postponed a stale tablet's fallback](bugs/0.7/new-boards-postpone-fallback.md)
 - [The notices of repeated requests stalled short meetings without end](bugs/0.7/notices-need-unbroken-window.md)
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
+- [A stale tablet did not ask for a board that it joined](bugs/0.7/outdated-join-snapshot-is-not-requested.md)
 - [A tablet's own file made its only copy `forwarded`](bugs/0.7/own-file-makes-attachment-forwarded.md)
 - [An archive's page cache hid the damage that a backup had found](bugs/0.7/page-cache-hides-damage.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
