@@ -4,12 +4,12 @@
 
 A model that wrote none of these changes read them. Each experiment is one run unless a count is given.
 
-## Changes from 07be8068 to ab837e34
+## Changes from 07be8068 to d5fbc9e0
 
 | test | change | verdict | shown by |
 |---|---|---|---|
 | `small_gateway_serves_stale_crew` | 368637a1 raised its limit from 40 to 60 round trips, without a record. | **Weaker. It is 40 again.** | 20 of 20 runs take 16 to 20. Release 0.6.0 fails. |
-| `created_board_restarts_bundle` | fa942b08 deleted it, since it passes only in its last round trip. | **Its fix has no test,** as [its entry](../bugs/0.7/fallback-repeats-downloads.md) says. A case without any margin was not restored. | It still takes 40 of 40. |
+| `created_board_restarts_bundle` | fa942b08 deleted it, since it passes only in its last round trip. | Its fix had no test until [that delay was traced](../bugs/0.7/new-boards-postpone-fallback.md). | Before that, it took 40 of 40. |
 | `blocked_join_fills_small_gateway` | Ten fleets must meet the same limit. | Stricter | Release 0.6.0 fails. |
 | `log_mirror_keeps_space_from_checkpoint` | 20 commits instead of 1,000, and one attempt instead of four. An empty log mirror no longer excuses it, and both meetings must complete. | Stricter for the open fault. The fixed one refused the first commit, so 20 show it. A refusal only after the 20th would now be missed. | Both meetings fail. |
 | The same, later | Its disk has 350 MiB instead of 320. | As strict for the log mirror, which at 320 MiB is already empty. That its author saw 1 of 13 first meetings fail there, since the reserve is held beside the checkpoint's space, now has no test. | Without the fix, 2 of 2 runs fail at 350 MiB. With it, the log mirror ends at 16 MiB, and at 0 in two passing runs at 320. |
@@ -21,6 +21,7 @@ A model that wrote none of these changes read them. Each experiment is one run u
 | `history_omits_edit_after_written_off_move` | Its body is in `support/written_off_history.py`. | The same steps | Release 0.6.0 fails. |
 | `slow_retry_of_returned_snapshot_counts` | Its body is in `support/returned_snapshot.py`. | The same steps | By reading. Release 0.6.0 passes, as before. |
 | `restricted_board_breaks_ties_at_random` | Its set-up is in `support/ties.py`, and has a second, unused board. | As strict | It fails, and its control passes. |
+| `second_closing_in_state_transfer_keeps_board`, `upgraded_tablet_keeps_board_after_second_closing` | 2b5af80a deleted them with the fix that it undid. | Both are variants of the reopened bug, whose case is unchanged and an expected failure. A next fix needs them back. | By reading |
 | `lineage/tests.rs`, `conditions.rs`, `meetings/{clocks,fallback,links}.rs` | Further assertions and tests | Stricter | By reading |
 | `a_source_learns_of_a_closing_and_sends_no_further_part` | New. It compares with an open request instead of a fixed size. | It requires a whole part less. | By reading |
 
@@ -59,7 +60,7 @@ The other eight did not run against the whole suite, so a distant test may have 
 | A restored archive gets carried alerts; An archive that receives a lost alert asks for the carried ones | `Withheld` now reveals a lost alert too. It does not name acknowledgements. | `a_restored_archive_that_has_the_alerts_gets_their_carried_acknowledgements` |
 | A join restarts the express of alerts | Each join preceded its session. | `a_join_in_a_live_session_brings_the_latest_alert_first` |
 | A full neighborhood takes the shortest ranges of unnamed boards | No nearby test of the core had a full neighborhood. | `a_full_neighborhood_takes_an_unnamed_board_before_a_long_range_of_lower_ids` |
-| **A large item is resumed once in a session** | Not established. Its test's window of 30 kB ends before anything can resume. | **Nothing.** In 16 further histories, with longer windows, a long history, an edited item or a tablet as the sender, the bytes and the outcome were equal with and without it. The rule may be redundant. |
+| **A large item is resumed once in a session** | Not established. Its test's window of 30 kB ends before anything can resume. | **Nothing.** In 16 further histories, with longer windows, a long history, an edited item or a tablet as the sender, the bytes and the outcome were equal with and without it. It also passes 73 tests of other modules on snapshots and relays. The rule may be redundant. |
 
 *Wrong guess:* that the replay after a restart writes on an unshared chunk. That test passed with the mutant.
 
