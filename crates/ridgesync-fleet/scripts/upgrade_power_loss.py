@@ -27,6 +27,7 @@ from typing import Any
 
 # Items with this prefix are written after the upgrade.
 NEW_PREFIX = "upgraded-"
+FINAL_KEY = NEW_PREFIX + "last"
 UNSYNCED_CONTENT = b"x" * 8192
 
 
@@ -197,12 +198,12 @@ def run_until_power_loss(options: argparse.Namespace) -> None:
     start_time = time.time()
     lifetime_path, unsynced_path = options.records_dir / "lifetime", options.data_dir / "unsynced"
     loss_after_s = None
-    if unsynced_path.exists():
+    if lifetime_path.exists():
         loss_after_s = float(lifetime_path.read_text().split()[-1])
         with (options.records_dir / "losses.jsonl").open("a") as file:
-            is_dropped = unsynced_path.read_bytes() != UNSYNCED_CONTENT
+            is_dropped = not unsynced_path.exists() or unsynced_path.read_bytes() != UNSYNCED_CONTENT
             print(json.dumps({"lifetime_s": loss_after_s, "is_unsynced_dropped": is_dropped}), file=file)
-        unsynced_path.unlink()
+        unsynced_path.unlink(missing_ok=True)
     unsynced_path.write_bytes(UNSYNCED_CONTENT)
     groups = [list_devices(options, group) for group in list_groups(options)]
     groups = [group for group in groups if len(group[0].read_events("round")) <= group[0].group % 3]
@@ -257,7 +258,7 @@ def count_interruptions(device: Device, last_mirror_bytes: int, full_mirror_byte
     for event in device.read_events("round", "spawn", "stop", "ready", "commit"):
         if event["kind"] == "round":
             rounds.append([])
-        if rounds:
+        if rounds and event.get("key") != FINAL_KEY:
             rounds[-1].append(event)
     mirror_sizes = [events[0]["log_mirror_bytes"] for events in rounds[1:]] + [last_mirror_bytes]
     counts, has_started = Counter[str](), False
@@ -292,7 +293,7 @@ def check_group(options: argparse.Namespace, group: int) -> tuple[Counter[str], 
                     failures += (f"{tablet.name}: {failure}" for failure in find_device_failures(tablet))
                     tablet.sync_with(archive)
             # A commit completes the log mirror.
-            archive.send_write(archive.read_events("expected")[0]["boards"], NEW_PREFIX + "last", 0)
+            archive.send_write(archive.read_events("expected")[0]["boards"], FINAL_KEY, 0)
             boards, alerts = archive.read_boards(), read_alerts(archive)
         for tablet in tablets:
             failures += (f"upload: {failure}" for failure in find_missing_commits(tablet, boards))
@@ -333,7 +334,7 @@ def main() -> None:
         results = list(executor.map(check_group, itertools.repeat(options), list_groups(options)))
     failures = [failure for _, group_failures in results for failure in group_failures]
     counts = sum((group_counts for group_counts, _ in results), Counter())
-    print(*failures[:20], json.dumps(counts | Counter(failures=len(failures)), sort_keys=True), sep="\n")
+    print(*failures[:20], json.dumps({**counts, "failures": len(failures)}, sort_keys=True), sep="\n")
     sys.exit(1 if failures else 0)
 
 
