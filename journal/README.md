@@ -103,6 +103,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [node-scheduling](decisions/node-scheduling.md) | One writer thread, and a pool for sessions. |
 | [notice-exchange](decisions/notice-exchange.md) | Peers compare ranges of keys in turns of limited length, and send each missing notice as soon as the lower keys are settled. The notices of other boards follow a tablet's own edits. |
 | [operations](decisions/operations.md) | A backup reads the data directory through a SQLite snapshot, outside the API. A delegate is an intermediate certificate with a range of indexes, which one notice revokes. |
+| [power-loss-migration-0.7](decisions/power-loss-migration-0.7.md) | Real power losses in the first start after 0.6.0, and in the writes that follow it. |
 | [pre-0.7-results](decisions/pre-0.7-results.md) | The figures that the manual published until 0.7.0, for 0.5.0 and for a development build without that release's fixes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [promises-0.7](decisions/promises-0.7.md) | The manual's promises for attachments, restricted boards, assignments, generated ids, backups, bundles and enrollment, with the ids that the cases use. |
