@@ -107,7 +107,7 @@ class Backlog:
         self.catch_up_in_windows([overtaken], meet_author)
 
     def catch_up_in_steps(self) -> None:
-        """A step covers 32 MiB of entries, so a padded backlog takes several, with edits between them."""
+        """A step covers 128 MiB of entries, so a padded backlog takes several, with edits between them."""
         self.catch_up_separately(min_step_count=4)
 
     def catch_up_as_crew(self) -> None:
