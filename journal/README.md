@@ -336,6 +336,7 @@ Each has a file of its own.
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
 - [A stale tablet did not ask for a board that it joined](bugs/0.7/outdated-join-snapshot-is-not-requested.md)
+- [A recovery without the current list of returned entries refuses writes](bugs/0.7/outdated-list-of-returned-entries.md)
 - [A tablet's own file made its only copy `forwarded`](bugs/0.7/own-file-makes-attachment-forwarded.md)
 - [An archive's page cache hid the damage that a backup had found](bugs/0.7/page-cache-hides-damage.md)
 - [A panic in a task left a live peer undialed, or the node half alive](bugs/0.7/panic-leaves-node-half-alive.md)
@@ -401,7 +402,7 @@ Each has a file of its own.
 - [Tasks that had never moved filled the bounds of a short meeting](bugs/0.7/unmoved-tasks-fill-bounds.md)
 - [A restricted board without its name is used as an ordinary one](bugs/0.7/unnamed-restricted-board-is-ordinary.md)
 - [An attachment with a bad sector was never repaired, and flooded a live session](bugs/0.7/unreadable-attachment-is-no-damage.md)
-- [A tablet that relays nothing never asked for a missing past](bugs/0.7/unrelaying-tablet-never-asks.md)
+- [A tablet that relays nothing never asks for a missing past](bugs/0.7/unrelaying-tablet-never-asks.md)
 - [After an upgrade or a restore, a lost database hid an archive's commits](bugs/0.7/upgraded-archive-hides-commit.md)
 - [An upgraded tablet counts as once restored](bugs/0.7/upgraded-tablet-counts-as-restored.md)
 - [An archive's long entry never got a new holder on an uplink](bugs/0.7/uplink-peer-gets-no-second-copy.md)

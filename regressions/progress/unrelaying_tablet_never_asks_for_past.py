@@ -1,5 +1,5 @@
 """Expected: an edit reaches a tablet with a relay budget of 0 through a relay that is smaller than its past (B2).
-In the faulty build such a tablet holds nothing back, so it asks for no bundle. The control's has the default budget.
+Open: such a tablet holds nothing back, so it asks for no bundle. The control's tablet has the default budget.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -112,24 +112,6 @@ fn an_unarchived_past_passes_a_relay_with_less_room_than_one_entry() {
 }
 
 #[test]
-fn a_tablet_that_relays_nothing_asks_for_a_past_that_the_relay_has_only_in_part() {
-    let (author, dispatcher, relay, tablet) = (0, 1, 2, 3);
-    let mut fleet = Fleet::new(&["AC", "BC", "X", "B"]);
-    fleet.meet_all();
-    fleet.set_relay_budget(relay, RELAY_BUDGET_BYTES);
-    fleet.set_relay_budget(tablet, 0);
-    fleet.create_large_item(author, 'A', "map", 1, 50_000);
-    fleet.add(author, "C");
-    fleet.run_meeting(author, dispatcher, true);
-    fleet.add(dispatcher, "B");
-    let unrelated = fleet.add(dispatcher, "C");
-    (0..10).for_each(|_| run_round_trip(&mut fleet, &[dispatcher, relay, tablet], 86_400));
-    assert_eq!(fleet.get_count(tablet, 'B'), Some(1));
-    let is_stored = |device: usize| fleet.replicas[device].view().whole_dots().contains(unrelated);
-    assert!(is_stored(relay) && !is_stored(tablet));
-}
-
-#[test]
 fn a_holder_serves_a_partitioned_tablet_although_the_relay_carries_a_later_snapshot() {
     let (tablet, relay) = (2, 3);
     let mut fleet = Fleet::new(&["*", "ABZ", "AB", "Z"]);

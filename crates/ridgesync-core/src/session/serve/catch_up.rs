@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use super::blocked::find_blocked_dots;
 use super::memory::SelectionMemory;
 use super::plan::Plan;
 use super::repair_wait::CutLimit;
@@ -65,7 +64,7 @@ pub fn plan_catch_up(
         {
             return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared, &inputs)));
         }
-        plan.leading_dots = DotSet::new();
+        plan.leading_repairs = DotSet::new();
     }
     plan_own_reply(plan, memory, peer, channel)
 }
@@ -125,10 +124,7 @@ fn plan_own_reply<'a>(
     {
         return Ok(Some(create_reply(started, opening, ProtocolPath::TransferStarted, &inputs)));
     }
-    let blocked = find_blocked_dots(&plan, peer)?;
-    plan.leading_dots.insert_all(&blocked);
-    let uses_dictionary = uses_dictionary && uses_boards && blocked.is_empty();
-    let (source, header) = StepSource::new(&plan, selection, uses_dictionary, peer, channel)?;
+    let (source, header) = StepSource::new(&plan, selection, uses_dictionary && uses_boards, peer, channel)?;
     opening.push(Response::Steps(header));
     Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
 }

@@ -1,7 +1,6 @@
 //! Answers the peer's requests, in the order that `scheduler` gives.
 
 mod backlog;
-mod blocked;
 mod catch_up;
 mod couriers;
 mod entries;

@@ -40,8 +40,8 @@ pub struct Plan<'a> {
     pub covered: DotSet,
     /// The unarchived entries that the requester has whole, or gets ahead of the response.
     pub peer_whole: DotSet,
-    /// The whole entries that precede the steps, for the requester to store: an archive's repairs, or a tablet's blocked entries.
-    pub leading_dots: DotSet,
+    /// An archive's repairs that precede the steps, for the requester to store.
+    pub leading_repairs: DotSet,
     pub limit: &'a CutLimit,
     /// A cut whose history the requester lacks, and cannot get from this device.
     pub lost_cut: Option<DotSet>,
@@ -114,7 +114,7 @@ impl<'a> Plan<'a> {
             scope: active.map_or(request.scope.set.clone(), |active| request.scope.union(&active.crew_scope)),
             covered: DotSet::new(),
             peer_whole,
-            leading_dots: DotSet::new(),
+            leading_repairs: DotSet::new(),
             limit,
             lost_cut: None,
             omitted_cut: state.retention().expired().clone(),
@@ -141,8 +141,9 @@ impl<'a> Plan<'a> {
             hub.count_path(ProtocolPath::LongCatchUp);
             // A share can fill a short meeting, so the requester gets no further one until it shows the last.
             if state.select_own_dots(&self.collect_known()).is_subset(&self.base) {
-                self.leading_dots = claim_leading_repairs(&self.inputs, &self.base.union(&self.peer_whole))?;
-                self.peer_whole = self.peer_whole.union(&self.leading_dots);
+                self.leading_repairs =
+                    claim_leading_repairs(&self.inputs, &self.base.union(&self.peer_whole))?;
+                self.peer_whole = self.peer_whole.union(&self.leading_repairs);
             }
         }
         let known = self.collect_known();

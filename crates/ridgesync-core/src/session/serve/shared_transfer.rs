@@ -134,7 +134,7 @@ pub fn encode_transfer(
         (request.from.clone(), header.sets.scope.clone(), request.scope.clone());
     (header.shared, header.follows_dependencies) =
         (Some(Box::new(SharedSets { base, scope, common_scope })), false);
-    plan.leading_dots = shared.leading_dots;
+    plan.leading_repairs = shared.leading_repairs;
     let (frames, has_more) = source.encode_slots();
     Ok(Some(EncodedTransfer { header, frames, has_more, write_off_digest }))
 }
@@ -160,7 +160,7 @@ pub fn send_transfer(
     }
     let mut header = transfer.header.clone();
     (header.sets.base, header.sets.scope) = (from.set.clone().into(), plan.scope.clone().into());
-    let entries = read_entries(store, &whole.union(&plan.leading_dots))?;
+    let entries = read_entries(store, &whole.union(&plan.leading_repairs))?;
     let frames = SlotFrames::Shared(transfer.clone(), 0);
     Ok(Some((TransferSource::new((entries, References::None), frames, &header, transfer.has_more), header)))
 }

@@ -34,8 +34,8 @@ const MIN_COMPACT_ENTRY_COUNT: usize = 256;
 const BATCH_LENGTH: usize = 512 << 10;
 
 pub struct StepSource {
-    /// The whole entries that precede the steps.
-    leading_entries: Vec<Entry>,
+    /// The archive's own entries that precede the steps.
+    leading_repairs: Vec<Entry>,
     /// Segment by segment, and in stamp order within each.
     headers: Vec<EntryHeader>,
     /// The entries of `headers` from `batch_start` on: all of them, or one batch of `batch_length` bytes.
@@ -88,18 +88,18 @@ impl StepSource {
             restore_whole_entries(&mut selection.entries, plan.inputs.store)?;
         }
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
-        let leading_entries = read_entries(plan.inputs.store, &plan.leading_dots)?;
+        let leading_repairs = read_entries(plan.inputs.store, &plan.leading_repairs)?;
         // Many entries on the active boards get the compact encoding also on a link that has not been measured.
         let is_many = plan.active.is_some() && selection.headers.len() >= MIN_COMPACT_ENTRY_COUNT;
         let bulk_length = choose_bulk_length(channel, is_many && !channel.link.is_known_local())
-            .or((selection.headers.is_empty() && leading_entries.is_empty()).then_some(0));
+            .or((selection.headers.is_empty() && leading_repairs.is_empty()).then_some(0));
         let uses_dictionary = uses_dictionary && bulk_length.is_none() && !selection.entries.is_empty();
         let header = Steps {
             base: plan.base.clone().into(),
             scope: plan.scope.clone().into(),
             omitted: plan.find_omitted_boards(&selection).map(Into::into),
             uses_dictionary,
-            entry_count: (leading_entries.len() + selection.headers.len()) as u64,
+            entry_count: (leading_repairs.len() + selection.headers.len()) as u64,
         };
         let has_omitted_entries = added.difference(state.archived()) != added;
         let heads = has_omitted_entries.then(|| plan.find_heads(&selection, &plan.target));
@@ -138,7 +138,7 @@ impl StepSource {
         let source = Self {
             byte_count: selection.headers.len() * BYTES_PER_ENTRY
                 + body_length.min(get_max_relay_length(&plan.inputs)),
-            leading_entries,
+            leading_repairs,
             headers: selection.headers,
             batch: selection.entries,
             batch_start: 0,
@@ -202,9 +202,9 @@ impl Source for StepSource {
         store: &dyn StoreReader,
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError> {
-        if !self.leading_entries.is_empty() {
-            let (entry_count, frame) = encode_frame(&mut self.encoding, &self.leading_entries, channel);
-            self.leading_entries.drain(..entry_count);
+        if !self.leading_repairs.is_empty() {
+            let (entry_count, frame) = encode_frame(&mut self.encoding, &self.leading_repairs, channel);
+            self.leading_repairs.drain(..entry_count);
             return Ok(vec![Response::Entries(frame)]);
         }
         // The receiver would take an evicted entry for one without a slice on its boards.

@@ -121,7 +121,7 @@ impl TransferSource {
             entry_count: entry_count as u64,
             ..create_header(plan, [&plan.base, &archived, &cut])
         };
-        let mut entries = read_entries(store, &plan.leading_dots)?;
+        let mut entries = read_entries(store, &plan.leading_repairs)?;
         entries.extend(
             selection
                 .entries
@@ -163,7 +163,7 @@ impl TransferSource {
             covered: state.find_covered(&sets.scope),
             peer_whole: plan.collect_known(),
             dependencies: DotSet::new(),
-            leading_dots: DotSet::new(),
+            leading_repairs: DotSet::new(),
             lost_cut: None,
             ..plan.clone()
         };

@@ -22,10 +22,6 @@ impl RequiredPast<'_> {
         if self.state.budget().count_foreign_bytes(entry) == 0 {
             self.roots.push(entry.dot);
         }
-        self.add_dependencies(entry);
-    }
-
-    fn add_dependencies(&mut self, entry: EntryRef<'_>) {
         if entry.dependencies().next().is_some() {
             self.dependencies.insert(entry.dot, entry.dependencies().collect());
         }
@@ -49,20 +45,6 @@ impl State {
         store
             .scan_dots(&self.budget().collect_unarchived_relay_dots(), &mut |entry| past.add_entry(entry))?;
         Ok(past)
-    }
-
-    /// The unarchived dots outside `cut` among `roots` and their past, as far as the whole entries lead.
-    pub fn read_unarchived_past(
-        &self,
-        store: &dyn StoreReader,
-        roots: &DotSet,
-        cut: &DotSet,
-    ) -> Result<DotSet, StoreError> {
-        let roots = roots.ranges().map(|range| Dot::new(range.writer, range.last)).collect();
-        let mut past = RequiredPast { state: self, roots, dependencies: BTreeMap::new() };
-        let excluded = self.archived().union(cut);
-        store.scan_dots(&self.whole().difference(&excluded), &mut |entry| past.add_dependencies(entry))?;
-        Ok(past.collect_dots().difference(&excluded))
     }
 
     /// The whole entries that are not visible, less the unarchived ones in the [`RequiredPast`].
