@@ -381,6 +381,7 @@ Each has a file of its own.
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
 - [A holder of only the source lists no lost move](bugs/0.7/source-holder-lists-no-lost-move.md)
+- [A source without room for a bundle failed every meeting](bugs/0.7/source-without-room-fails-meetings.md)
 - [An attachment counted as archived although no archive had it intact](bugs/0.7/stale-confirmation-loses-attachment.md)
 - [A tablet whose process stalled during its claim downloaded beside its leader](bugs/0.7/stalled-tablet-leads-too.md)
 - [A session was current while another brought its backlog](bugs/0.7/standby-session-is-current-during-backlog.md)

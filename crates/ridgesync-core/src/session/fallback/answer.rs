@@ -55,7 +55,7 @@ pub fn write_answer(
     let max_length = u64::from(MAX_FALLBACK_LENGTH).checked_sub(used_bytes)?;
     let bytes = export_answer(&plan.boards, &plan.dots, inputs).ok()?;
     let bundle = BundleId { source, length: bytes.len() as u32, hash: xxh3_64(&bytes) };
-    (bytes.len() as u64 <= max_length)
+    (bytes.len() as u64 <= max_length && inputs.state.has_disk_room(bytes.len() as u64))
         .then(|| deliver_news(FallbackNews::Part(FlowPart { requester, attempt, bundle, offset: 0, bytes })))
 }
 

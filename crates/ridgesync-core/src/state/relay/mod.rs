@@ -66,6 +66,9 @@ pub(crate) struct Relay {
     /// The relay bytes at which the disk has only its minimum free, if the host has measured it.
     #[serde(skip)]
     max_disk_bytes: Option<u64>,
+    /// The free bytes of the disk at that measurement.
+    #[serde(skip)]
+    available_disk_bytes: Option<u64>,
     #[serde(skip)]
     store_bytes: u64,
 }
@@ -180,7 +183,14 @@ impl State {
         let min_free_bytes = MIN_FREE_DISK_BYTES.min(space.total_bytes / FREE_DISK_DIVISOR);
         let max_bytes = self.budget().count_relay_bytes().saturating_add(space.available_bytes);
         self.relay.max_disk_bytes = Some(max_bytes.saturating_sub(min_free_bytes));
+        self.relay.available_disk_bytes = Some(space.available_bytes);
         self.relay.store_bytes = space.used_bytes;
+    }
+
+    /// Whether a commit of `byte_count` bytes fits in the write-ahead log and in the database, by the last measurement. An
+    /// archive's log mirror yields its space, so an archive's measurement is no limit.
+    pub fn has_disk_room(&self, byte_count: u64) -> bool {
+        self.role.is_archive() || self.relay.available_disk_bytes.is_none_or(|bytes| 2 * byte_count <= bytes)
     }
 
     /// Counts the boards and snapshots that only other devices need against the relay budget.
