@@ -378,6 +378,7 @@ Each has a file of its own.
 - [A dead session counted as current after a suspend](bugs/0.7/silence-omits-suspend.md)
 - [An upload named a slot by its hash although only a raw entry had created it](bugs/0.7/slot-hash-follows-raw-entry.md)
 - [Slow uploads made tablets redial again and again](bugs/0.7/slow-upload-causes-redials.md)
+- [An archive does not start after the loss of its write-ahead log on a full disk](bugs/0.7/small-archive-exits-after-lost-log.md)
 - [The identity, the saved peers and the followed assignments had no second copy](bugs/0.7/small-files-without-copy.md)
 - [Decimals in text sorted by their digits](bugs/0.7/sort-misorders-decimals.md)
 - [A holder of only the source lists no lost move](bugs/0.7/source-holder-lists-no-lost-move.md)

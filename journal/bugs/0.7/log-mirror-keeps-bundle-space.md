@@ -10,6 +10,9 @@
 
 **Test.** `progress/log_mirror_keeps_space_from_bundle`.
 
-**Cost.** One measurement of the free space for each such unit, whose time was not measured. A bundle that cannot fit at all still shortens the log mirror, which then grows again.
+**Cost.** One measurement of the free space for each such unit, whose time was not measured.
+
+**A second bug followed.** A tester showed that a bundle which could not fit removed the whole log mirror for a minute, in which the loss of the database lost confirmed entries.
+Nothing is now removed while staging unless the rest of the import can fit (`safety/refused_bundle_removes_log_mirror`).
 
 **Left.** By reading, a unit of 2,048 entries that exceeds the free space fails first, and each repeated import then removes the margin.

@@ -16,4 +16,6 @@ Nothing is removed if the entries could not fit even then, if they have less tha
 **Test.** `progress/log_mirror_keeps_space_from_rebuild`, and `safety/rebuild_removes_only_intact_copy`, which damages two entries and kills the rebuild after the removal.
 
 **Cost.** Such a rebuild takes two attempts and one more scan. Until it ends, `salvage/` has the only local copy of those entries, as in 0.6.0. It stays so if the entries fit but their boards do not.
-Afterwards the log mirror is complete again only once there is space, for example after `quarantine/` has been deleted.
+
+**A second bug followed.** A tester showed that `quarantine/` then kept the log mirror's space without a time limit. After the loss of the database, the next rebuild deleted it unread, and the archive lacked confirmed entries.
+A rebuild now deletes it if the whole log mirror does not fit beside it (`safety/quarantine_keeps_log_mirror_space`). On such a disk an operator has no copy of the damaged store.

@@ -1,6 +1,9 @@
 //! Divides the disk: tells the replica how much room its history has, and takes space from the log mirror.
 
 use ridgesync_core::DiskSpace;
+use std::collections::VecDeque;
+
+use ridgesync_core::Delivery;
 use ridgesync_core::store::{StoreError, StoreReader};
 
 use super::Storage;
@@ -29,9 +32,21 @@ impl Storage {
     }
 
     /// Like [`Storage::limit_log_mirror`], within a commit that can exceed the margin, such as that of a bundle.
-    pub(super) fn limit_log_mirror_while_staging(&mut self) {
-        if self.store().staged_entry_bytes >= MIN_MEASURED_STAGED_BYTES {
-            self.limit_log_mirror();
+    /// It removes nothing if the commit cannot fit with the entries of its `remaining` deliveries.
+    pub(crate) fn limit_log_mirror_while_staging(&mut self, remaining: &VecDeque<Delivery>) {
+        if self.store().staged_entry_bytes < MIN_MEASURED_STAGED_BYTES {
+            return;
+        }
+        let Some(meter) = self.create_space_meter() else { return };
+        let entries = remaining.iter().flat_map(|delivery| match delivery {
+            Delivery::Entries(entries) | Delivery::NeededEntries(entries) => &entries[..],
+            _ => &[],
+        });
+        let length = self.log_mirror.get_length();
+        let excess_bytes = meter.count_excess_bytes(length);
+        if excess_bytes > 0 && meter.allows_commit(entries.map(|entry| entry.body.len() as u64).sum(), length)
+        {
+            self.shrink_log_mirror(excess_bytes);
         }
     }
 

@@ -70,6 +70,11 @@ impl SpaceMeter {
         }
     }
 
+    /// Whether `removed_bytes` more let the open commit and `added_bytes` fit in the write-ahead log and in the database.
+    pub(super) fn allows_commit(&self, added_bytes: u64, removed_bytes: u64) -> bool {
+        self.measure_space().0.saturating_add(removed_bytes) >= 2 * added_bytes + self.missing_reserve_bytes
+    }
+
     /// The margin, if the disk or a quota leaves less than that.
     pub(super) fn confirm_full_disk(&self) -> Option<u64> {
         let (free_bytes, margin_bytes) = self.measure_space();

@@ -193,7 +193,7 @@ impl Storage {
                 let access = self.access.clone();
                 ingest_notices(self.replica(), notices, &access, now)
             }
-            delivery => self.replica().ingest(delivery, now).map(|()| self.limit_log_mirror_while_staging()),
+            delivery => self.replica().ingest(delivery, now),
         }
     }
 

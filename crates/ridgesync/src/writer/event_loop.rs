@@ -245,7 +245,10 @@ impl EventLoop {
         if let Some(job) = self.current_jobs.front_mut() {
             self.needs_advance = true;
             match job.units.pop_front() {
-                Some(delivery) => self.storage.ingest(delivery)?,
+                Some(delivery) => {
+                    self.storage.ingest(delivery)?;
+                    self.storage.limit_log_mirror_while_staging(&job.units);
+                }
                 None => self.staged_replies.extend(self.current_jobs.pop_front().map(|job| job.reply)),
             }
         } else if self.needs_advance {

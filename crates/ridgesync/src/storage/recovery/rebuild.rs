@@ -205,10 +205,20 @@ impl Rebuild<'_> {
         rename_durably(&self.salvage_path, target_path)
             .and_then(|()| sync_parent_directory(&self.salvage_path))
             .map_err(Error::for_path("rename", &self.salvage_path))?;
-        if replica.store().is_full() && !self.config.is_archive {
+        let store = replica.store();
+        let lacks_space =
+            if self.config.is_archive { self.lacks_log_mirror_space(store) } else { store.is_full() };
+        if lacks_space {
             remove_quarantine(&self.lock.path);
         }
         Ok(replica)
+    }
+
+    /// Whether the disk has no room for a whole second copy of `store`. No rebuild reads `quarantine`, so that is none.
+    fn lacks_log_mirror_space(&self, store: &DiskStore) -> bool {
+        let length = LogMirror::new(&self.lock.path, false).get_length();
+        let missing_bytes = store.get_used_length().saturating_sub(length);
+        SpaceMeter::new(store).is_some_and(|meter| !meter.allows_growth(length, missing_bytes, 0))
     }
 }
 
