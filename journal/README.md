@@ -335,7 +335,7 @@ Each has a file of its own.
 - [An offered second copy delays a requested attachment](bugs/0.7/offered-copy-starves-requested-attachment.md)
 - [A member that a withdrawal has omitted needs a second grant](bugs/0.7/omitted-member-needs-second-grant.md)
 - [One broken invariant turned all checks off](bugs/0.7/one-violation-disables-all-checks.md)
-- [A stale tablet did not ask for a board that it joined](bugs/0.7/outdated-join-snapshot-is-not-requested.md)
+- [A stale tablet does not ask for a board that it joined](bugs/0.7/outdated-join-snapshot-is-not-requested.md)
 - [A recovery without the current list of returned entries refuses writes](bugs/0.7/outdated-list-of-returned-entries.md)
 - [A tablet's own file made its only copy `forwarded`](bugs/0.7/own-file-makes-attachment-forwarded.md)
 - [An archive's page cache hid the damage that a backup had found](bugs/0.7/page-cache-hides-damage.md)

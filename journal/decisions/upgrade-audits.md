@@ -69,7 +69,7 @@ A variant gave every relay 600 kB, kept the first camp offline for nine days, an
 | Before | 19 | 17 | 3 | 0 |
 | With the first two fixes | 53 | 48 | 5 | 1, from the third cause |
 
-These runs are too few to show a change in a failure that rare. The audit's limit of four is unchanged. The guarantees give it only as the usual bound, so another cause can still exceed it.
+The first fix was then undone, so that cause remains. These runs are too few to show a change in a failure that rare. The audit's limit of four is unchanged. The guarantees give it only as the usual bound, so another cause can still exceed it.
 
 ## Limits
 
