@@ -72,7 +72,7 @@ DIRECT_PROFILES = {
         catch_up=Backlog.catch_up_separately, tasks_per_board=50, length_factor=2, omitted_board_count=3
     ),
     "coalesced-steps": Profile(
-        catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=26_000, length_factor=2
+        catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=26_000, length_factor=3
     ),
     "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
     "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),

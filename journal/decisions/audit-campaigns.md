@@ -25,7 +25,7 @@ stops, pauses, clock jumps and compactions.
 | `repeated-requests` | Restored tablets repeat requests that their backup lacks. Each archived one must count once in the end, and no other more than once. |
 | `coalescing` | Four tablets first catch up on about 5,000 transactions of 270 writers, in windows of 30 kB and with edits between them. One resumes a state transfer, one does so while the archive crashes, one crashes itself, and one also meets an author. |
 | `partial-coalescing` | The same for tablets with three of the six boards, so that most tasks pass through boards that they do not store. |
-| `coalesced-steps` | The same with 280 MB of entries, so that one catch-up has several state transfers. |
+| `coalesced-steps` | The same with 420 MB of entries, so that one catch-up has several state transfers. |
 | `changing-peers` | Each window is at another archive or a gateway, after a crash of either side. |
 | `crew-windows`, `crew-coalescing` | The same four share a fast network, so one downloads for all: in such windows, or in one meeting whose state transfer it passes on. |
 | `long-refills` | After such a catch-up on over 10 MB of entries, one of two archives is restored or emptied. |

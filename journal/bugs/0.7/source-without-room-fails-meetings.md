@@ -6,3 +6,5 @@
 - **Fix.** A tablet writes no bundle above half of the free space of its last maintenance. Another source then answers, since no flow exists.
 - **Test.** `progress/source_without_room_fails_meetings`.
 - **Cost.** Such a tablet still encodes the bundle once in each session. Not measured.
+
+**Left.** A meeting before the first maintenance of a run still fails, since nothing has measured the disk. A source that drops a partly acknowledged bundle on a full disk delayed a join by six days or more, in one run.
