@@ -5,7 +5,7 @@
 ## Problem
 
 An alert must arrive within 5 s of dialing at 20 kB/s and 700 ms, of which TCP and TLS take 1.4 s. It must pass devices that store none of its boards. And 40,000 tablets'
-alerts and acknowledgements must not reach every satellite link. [How alerts travel](../../docs/internals/alerts.md) has the design, and [results](../../docs/feature-timings.md#alerts) the figures.
+alerts and acknowledgements must not reach every satellite link. [How alerts travel](../../docs/internals/alerts.md) has the design, and [results](feature-timings.md#alerts) the figures.
 
 ## Options
 

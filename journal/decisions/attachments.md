@@ -6,7 +6,7 @@
 
 One photo of 2 MB takes 100 s of a satellite link, which is several times a typical catch-up. Its bytes must not delay boards, later edits or alerts, must survive cut meetings, and must
 not be lost while only their author has them. Relays must carry those of restricted boards unread. [How attachments travel](../../docs/internals/attachments.md) has the design, and
-[results](../../docs/feature-timings.md#attachments) the figures.
+[results](feature-timings.md#attachments) the figures.
 
 ## Options
 

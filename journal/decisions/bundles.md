@@ -6,7 +6,7 @@
 
 A crew without any link exchanges files by USB stick or mail. A file has no handshake: its writer knows nothing of its reader, and it can arrive late, twice, in part or on the wrong
 device. It must keep the promises of a meeting, above all that no snapshot's heads hide an edit. [How bundles work](../../docs/internals/bundles.md) has the design, and
-[results](../../docs/feature-timings.md#bundles) the figures.
+[results](feature-timings.md#bundles) the figures.
 
 ## Options
 

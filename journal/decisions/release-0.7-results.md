@@ -10,6 +10,7 @@ on a 32-core AMD EPYC virtual machine that ran nothing else. The test tool is al
 - The runs are those of `compare_releases.sh`, without its burst with two archives. The burst had 28 cores. The single tablets ran meanwhile on the other four, started 10 s apart, and the baseline ran beside 0.6.0.
 - The cores waited for the virtual machine's host for 1, 2 and 3 s in all with 0.6.0, and for 30, 0 and 0 s with 0.7.0.
 - **A wrong guess:** 300 s would do for a burst of 0.6.0. That limit stopped all three before the last tablet was current. After 290 s, the first had 198 current tablets and the third 199. The second's count was not kept.
+  The bursts were [repeated](#the-burst-again-574f6aaf-seed-70913), and the manual has those runs.
 
 | 200 tablets at once | 0.7.0 |
 |---|---|
@@ -89,3 +90,69 @@ heavy, lexicon 386368
   0.7.0    3068860 2674093 2803731 2603703 2639836 2653636 2607464 2581337
   0.7.0    3069055 2673946 2803455 2604223 2639687 2653905 2607637 2581689
 ```
+
+## The burst again: `574f6aaf`, seed 70913
+
+The same scenario, on another such machine, with 28 cores and no single tablets beside it. Each burst followed that release's run of the costs below, whose stalls and idle tablet had not yet ended.
+Including those, the cores waited for the host for 34, 1 and 4 s in all with 0.6.0, and for 1, 1 and 43 s with 0.7.0.
+
+| 200 tablets at once | 0.6.0 | 0.7.0 |
+|---|---|---|
+| s until current: p50 | 106.2, 101.2, 100.1 | 46.9, 46.6, 50.1 |
+| p99 | 286, 226, 287 | 75.8, 75.8, 77.5 |
+| Last | 317.9, 302.4, 293.9 | 78.0, 80.0, 77.9 |
+| kB until current: p50 | 1,819, 1,759, 1,725 | 720, 711, 716 |
+| p99 | 5,311, 4,105, 5,267 | 1,402, 1,398, 1,413 |
+| The archive's CPU time, s | 726, 660, 618 | 164, 172, 206 |
+| Its peak, MB | 5,894, 5,279, 5,317 | 3,439, 3,459, 3,348 |
+| The tablets' CPU time, s | 1,148, 1,035, 950 | 280, 297, 322 |
+| All values equal after, s | 415.5, 304.4, 316.1 | 88.9, 96.0, 97.6 |
+
+One run of the unshaped catch-ups at this commit was within 0.1% of `d8c92cc0`:
+
+```text
+reference  299039 292049 283903 278223 278131 281191 280969 283258
+uneven     1532696 1390730 1347292 1321423 1358632 1309857 1320109 1318626
+```
+
+## Costs: `574f6aaf`, seed 70921
+
+These are the commands of the group `costs`, and `fleet benchmark tablet`, side by side on separate cores. Only the starts and the timed commits used the disk.
+The link seeds were 70922 to 70924. The later part of the stalls, and the count of wake-ups, overlapped the burst.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| Stall of 5 s: seconds more, p50; p99 | 8.00, 8.65, 8.74; 13.17, 23.72, 18.27 | 7.88, 7.41, 7.81; 9.59, 10.01, 11.93 |
+| Stall of 20 s | 32.84, 31.21, 32.93; 40.39, 41.08, 39.05 | 22.28, 22.39, 22.53; 23.05, 23.26, 24.10 |
+| New address | 104, 103, 103; 114, 115, 116 | 5.59, 5.58, 5.77; 6.95, 6.59, 8.46 |
+| Commit, ms: p50; p99 | 1.17, 1.25, 1.10; 1.75, 1.75, 1.76 | 1.33, 1.20, 1.52; 2.10, 1.49, 3.08 |
+| Its CPU time; the slowest | 0.75, 0.78, 0.73; 4.13, 2.05, 3.27 | 0.88, 0.79, 1.01; 2.42, 5.69, 6.70 |
+| During a catch-up: p99; the slowest | 6.31, 5.82, 5.79; 86.8, 42.5, 47.5 | 7.46, 6.23, 8.42; 73.4, 59.3, 85.7 |
+| The disk's own sync, p99 | 0.59, 0.60, 0.56 | 0.62, 0.51, 1.39 |
+| Tablet's start, day 1: MB; CPU ms | 44.2, 43.8, 44.2; 64.5, 65.2, 52.7 | 43.7, 44.0, 44.0; 27.9, 31.3, 29.3 |
+| With 1,000 items on a board | 116, 117, 116; 288, 257, 253 | 76.8, 76.9, 76.1; 117, 97, 111 |
+| Day 120 | 171, 170, 170; 479, 466, 659 | 120, 120, 121; 187, 185, 155 |
+| Archive's start, 2 million items: MB; ms | 432, 431, 431; 1,486, 1,395, 1,392 | 145, 145, 144; 417, 312, 307 |
+| 20 million | 3,418, 3,418, 3,419; 10,992, 10,611, 10,637 | 724, 724, 726; 1,100, 1,056, 955 |
+| Day 120 | 756, 755, 756; 3,252, 3,404, 3,076 | 370, 370, 370; 1,842, 1,926, 2,034 |
+| Empty meeting, CPU per side, ms | 25.05, 23.07, 23.19 | 18.24, 18.80, 21.65 |
+| Idle wake-ups per second | 4.30, 4.53, 4.20 | 0.20, 0.20, 0.20 |
+| Query, ms: `eq` | 5.94, 3.55, 4.84 | 2.90, 3.47, 3.43 |
+| First 200 by title | 23.77, 15.57, 16.39 | 8.13, 8.66, 7.66 |
+| Search | 23.13, 21.94, 22.83 | 10.32, 14.61, 9.85 |
+| Every item; by title | 28.3, 29.6, 22.3; 76.8, 64.6, 82.5 | 25.5, 32.5, 32.0; 70.0, 70.6, 60.0 |
+| Commit and update, ms: 100 rows; 40,000 | 0.80, 0.84, 0.97; 0.93, 0.80, 0.88 | 0.97, 0.94, 0.94; 0.83, 0.84, 0.94 |
+| Alert, s: down; up | 2.19, 2.19, 2.18; 1.83, 1.83, 1.83 | 2.19, 2.19, 2.19; 1.83, 1.83, 1.82 |
+| Tablet's peak after 1 MB; after 100 MB, in MB | | 41.9, 41.8, 42.3; 50.9, 47.6, 48.2 |
+| Archive's | | 42.4, 42.1, 41.8; 47.7, 48.2, 48.7 |
+| Directories on day 1, MB: archive; tablet | 637; 18 | 779; 9 |
+| Day 120 | 1,808; 251 | 3,155; 276 |
+| The prepared archives of seed 70913 at `d8c92cc0`, MiB: `reference`; `uneven` | 847; 1,260 | 1,213; 1,939 |
+
+- A tablet on day 120 takes 120 MB, where [the build before the fixes](pre-0.7-results.md#season-and-fleet-size) took 77 MB on another seed. The release before each took 170 and 130 MB. The seed's share and that of the fixes were not separated.
+- The ranges of the commit latencies overlap, so three runs neither show nor exclude a cost of about 10%.
+
+## Left out
+
+For lack of time: two archives, day 180, a stall of 70 s, an archive's refill, a tablet's long backlog, four archives against one, 40,000 real writers, and the costs of the fleet's tools.
+The fixes after `574f6aaf` were not measured. They change uploads, eviction and the log mirror's use of a full disk, among others.

@@ -97,9 +97,8 @@ run_costs() {
   done
   {
     TMPDIR=/dev/shm measure_nodes 12-15 idle writers
-    if is_current_release; then
-      for name in queries alerts attachments; do TMPDIR=/dev/shm measure_nodes 12-15 "$name"; done
-    fi
+    for name in queries alerts; do TMPDIR=/dev/shm measure_nodes 12-15 "$name"; done
+    if is_current_release; then TMPDIR=/dev/shm measure_nodes 12-15 attachments; fi
   } &
   measure_nodes 0-11 refill fleet
   measure_nodes 8-11 backlog fleet &
@@ -148,7 +147,7 @@ prepare_main() {
   prepare_bytes
 }
 
-# The single tablets start 10 s apart, since each needs the CPU at first. Release 0.5.0 is too slow for a second burst.
+# The single tablets start 10 s apart, since each needs the CPU at first. Earlier releases are too slow for a second burst.
 run_main() {
   local burst=("$ridgesync" fleet benchmark shift-change --executable "$executable" --prepared-dir "$directory/burst" --no-bound)
   {

@@ -2,7 +2,8 @@
 """Measures the costs of single nodes through the HTTP API, and prints one line of NAME=VALUE pairs.
 
 It needs Linux. PREPARED_DIR is a `--prepared-dir` of `ridgesync fleet benchmark` for the same EXECUTABLE.
-Most nodes run on copies in TMPDIR. `queries`, `alerts` and `attachments` need 0.6.0, and no PREPARED_DIR.
+Most nodes run on copies in TMPDIR. `queries` and `alerts` need 0.6.0, `attachments` needs 0.7.0,
+and these three need no PREPARED_DIR.
 """
 
 import argparse

@@ -1,6 +1,8 @@
 # Timings of features
 
-Times and bytes of small and large inputs, from development builds before release 0.7.0. [Results](results.md) has the figures that have targets.
+> Times and bytes of small and large inputs, from development builds before release 0.7.0.
+
+[Results](../../docs/results.md) has the current figures.
 Unless a section says otherwise, a figure is one run on a 32-core AMD EPYC virtual machine that other work kept fully loaded, built without link-time optimization.
 `fleet` stands for `ridgesync fleet`, and the satellite link has 20,000 B/s and a 700 ms round trip.
 
@@ -20,7 +22,7 @@ fleet benchmark features --tablets 20 --items-per-board 100 --hours 12 --from-ho
 | From a commit to its update | 0.3 | 0.3 | 0.4 |
 | The same for 1,000 live queries, read by one thread | 2.1 | 27 | |
 
-Other sizes, with a Python client of `POST /v1/query` and tasks of four fields: the median time, and in parentheses the node's CPU time. [Results](results.md#features) has 40,000 items.
+Other sizes, with a Python client of `POST /v1/query` and tasks of four fields: the median time, and in parentheses the node's CPU time. [Another entry](pre-0.7-results.md#features) has 40,000 items.
 
 | | 100 items | 2 million on 20,000 boards |
 |---|--:|--:|
