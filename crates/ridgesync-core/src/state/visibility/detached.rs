@@ -15,7 +15,7 @@ use crate::{BoardSet, Change, DotSet, WriterId};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DetachedCommits {
     dots: DotSet,
-    /// Includes the boards on which they have slices.
+    /// Includes the active boards on which they have slices.
     boards: BoardSet,
 }
 
@@ -69,12 +69,13 @@ impl State {
         boards: &BoardSet,
         store: &dyn StoreReader,
     ) -> Result<(), StoreError> {
-        let DetachedCommits { dots, boards: touched } = self.visibility.detached.clone();
-        if dots.is_empty() {
-            Ok(())
-        } else {
-            self.apply_outside_cut(&dots, &touched.intersection(boards), store).map(drop)
+        let dots = self.visibility.detached.dots.clone();
+        if !dots.is_empty() {
+            // A repair also has slices on boards that were not active when it was written.
+            let touched = self.apply_outside_cut(&dots, boards, store)?;
+            self.visibility.detached.boards = self.visibility.detached.boards.union(&touched);
         }
+        Ok(())
     }
 
     /// Must follow each growth of the visible cut. Makes the detached commits that have entered it heads.
