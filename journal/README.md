@@ -62,6 +62,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
 | [disk-faults](decisions/disk-faults.md) | Failed reads, failed syncs and quotas. |
 | [fallback](decisions/fallback.md) | A tablet without progress publishes its need, one source answers with a bundle, and relays carry that unread and in parts. It ends the stalls that came from ranking snapshots and from small relays. |
+| [feature-timings](decisions/feature-timings.md) | Times and bytes of small and large inputs, from development builds before release 0.7.0. |
 | [fleet-runs-0.6](decisions/fleet-runs-0.6.md) | The largest fleet on one machine, and 4,000 tablets at their real traffic with faults. |
 | [fleet-runs](decisions/fleet-runs.md) | Scenarios on real processes, and what they found. |
 | [forwarding-records](decisions/forwarding-records.md) | Compress the paths of departed tasks, but omit and hash nothing. |
@@ -307,6 +308,7 @@ Each has a file of its own.
 - [An import created a board from a row of dashes](bugs/0.7/import-creates-board-from-dashes.md)
 - [The import does not know the limits of restricted boards](bugs/0.7/import-ignores-restricted-limits.md)
 - [An interrupted join leaves a board that was closed before it](bugs/0.7/interrupted-join-leaves-board-closed-earlier.md)
+- [A joined board lacked a repair that the tablet had written during a lost causal past](bugs/0.7/joined-board-lacks-detached-repair.md)
 - [In a fleet of over 64 writers, relays did not pass archived edits on](bugs/0.7/large-fleet-stops-relaying.md)
 - [`last_change` took a move for a later edit with the same stamp](bugs/0.7/last-change-equal-stamp.md)
 - [A board's name appears without a change event](bugs/0.7/late-board-name-has-no-event.md)
