@@ -24,6 +24,8 @@ UNLIMITED_RETENTION_S = 10**10
 RELEASE_0_4 = (0, 4)
 # No fault changes the bytes of a session, so a decoding error is a defect, even if a retry succeeds.
 DEFECT_PATTERN = re.compile("panicked|session failed.*(malformed data|protocol violation)")
+# A session can be the first to read the bytes that a fault has changed in a store.
+STORE_DAMAGE_TEXT = "the store is damaged: malformed data"
 
 
 class Violation(Exception):
@@ -254,6 +256,7 @@ class Fleet:
         self.upgrade_binary = upgrade_binary
         self.directory = directory
         self.nodes: list[Node] = []
+        self.damaged_nodes: set[Node] = set()
         self.run_command("init")
 
     def run_command(self, *arguments: str) -> None:
@@ -301,7 +304,8 @@ class Fleet:
     def check_logs(self) -> None:
         for node in self.nodes:
             for line in node.log_path.read_text().splitlines():
-                require(not DEFECT_PATTERN.search(line), f"{node.log_path} reports: {line}")
+                checked = line.replace(STORE_DAMAGE_TEXT, "") if node in self.damaged_nodes else line
+                require(not DEFECT_PATTERN.search(checked), f"{node.log_path} reports: {line}")
 
     def write_statuses(self) -> None:
         for node in self.nodes:

@@ -124,6 +124,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [release-0.6-results](decisions/release-0.6-results.md) | Every run of 0.6.0 against 0.5.0 and the baseline, with the choices of method and what was left out. |
 | [release-0.6](decisions/release-0.6.md) | New simulator seeds, repeated runs of the checks on real nodes, and the installation outside the checkout. |
 | [release-0.7-results](decisions/release-0.7-results.md) | Every run of 0.7.0 against 0.6.0 and the baseline, with the choices of method and what was left out. |
+| [release-0.7](decisions/release-0.7.md) | The last independent tests, the fixes that they undid, the long checks, and the count of the bugs since 0.6.0. |
 | [repair-backoff](decisions/repair-backoff.md) | A random wait before a tablet's repair gave a third of the repairs in simulations, but tasks were pending up to twice as long. **It was undone,** and is in bd347276. |
 | [repair-codec](decisions/repair-codec.md) | A repair is coded against its task's earlier keys and field versions. That saves 8 to 31% of the heaviest uploads' repairs, and 0.1 to 1.5% of their catch-up. |
 | [repair-custody](decisions/repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions. The deferral of repairs is **superseded** by burst-repairs. |

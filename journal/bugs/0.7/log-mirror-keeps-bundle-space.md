@@ -13,6 +13,8 @@
 **Cost.** One measurement of the free space for each such unit, whose time was not measured.
 
 **A second bug followed.** A tester showed that a bundle which could not fit removed the whole log mirror for a minute, in which the loss of the database lost confirmed entries.
-Nothing is now removed while staging unless the rest of the import can fit (`safety/refused_bundle_removes_log_mirror`).
+Nothing is now removed while staging unless the rest of the import can fit (`safety/refused_bundle_removes_log_mirror`). The first version counted the staged entries once, although they were not yet in the write-ahead log, and failed in some runs.
+
+**Open.** An import of twice the free space fills the disk, and that failure removes the margin until the next maintenance (`safety/oversized_bundle_shortens_log_mirror`, an expected failure).
 
 **Left.** By reading, a unit of 2,048 entries that exceeds the free space fails first, and each repeated import then removes the margin.

@@ -44,7 +44,11 @@ impl Storage {
         });
         let length = self.log_mirror.get_length();
         let excess_bytes = meter.count_excess_bytes(length);
-        if excess_bytes > 0 && meter.allows_commit(entries.map(|entry| entry.body.len() as u64).sum(), length)
+        if excess_bytes > 0
+            && meter.allows_commit(
+                (self.store().staged_entry_bytes, entries.map(|entry| entry.body.len() as u64).sum()),
+                length,
+            )
         {
             self.shrink_log_mirror(excess_bytes);
         }

@@ -70,9 +70,11 @@ impl SpaceMeter {
         }
     }
 
-    /// Whether `removed_bytes` more let the open commit and `added_bytes` fit in the write-ahead log and in the database.
-    pub(super) fn allows_commit(&self, added_bytes: u64, removed_bytes: u64) -> bool {
-        self.measure_space().0.saturating_add(removed_bytes) >= 2 * added_bytes + self.missing_reserve_bytes
+    /// Whether `removed_bytes` more let the open commit fit in the write-ahead log and in the database, with `added_bytes` of
+    /// further entries. Its `staged_bytes` may be in neither yet, and `missing_reserve_bytes` counts them once.
+    pub(super) fn allows_commit(&self, (staged_bytes, added_bytes): (u64, u64), removed_bytes: u64) -> bool {
+        let needed_bytes = staged_bytes + 2 * added_bytes + self.missing_reserve_bytes;
+        self.measure_space().0.saturating_add(removed_bytes) >= needed_bytes
     }
 
     /// The margin, if the disk or a quota leaves less than that.
