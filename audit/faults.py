@@ -144,7 +144,7 @@ class FaultInjector:
             # Request ids are stored in the damaged file, and the mirror has only the unarchived ones.
             client.states.clear()
             self.history.append("damage", node.name)
-            node.fleet.damaged_nodes.add(node)
+            self.fleet.damaged_nodes.add(node)
             node.stop(generator.choice([signal.SIGKILL, signal.SIGTERM]))
             paths = [node.directory / "store" / name for name in ("store.db", "store.db-wal")]
             path = generator.choice([path for path in paths if path.exists() and path.stat().st_size])
