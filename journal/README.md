@@ -252,6 +252,7 @@ Each has a file of its own.
 - [The console reported success for a file that it had stored only in part](bugs/0.7/console-omits-refused-parts-of-file.md)
 - [Several console tabs gave wrong outcomes, or none](bugs/0.7/console-tabs-report-wrong-outcomes.md)
 - [A courier downloaded the transactions of its own boards twice](bugs/0.7/courier-downloads-own-boards-twice.md)
+- [A crew stays stale behind a small gateway under continuous writes](bugs/0.7/crew-stays-stale-behind-small-gateway.md)
 - [One damaged old entry makes every later backup fail](bugs/0.7/damaged-history-blocks-every-backup.md)
 - [One damaged sector failed an archive's commits](bugs/0.7/damaged-sector-fails-archive-commits.md)
 - [A commit that reused deallocated pages blocked a full disk](bugs/0.7/deallocated-pages-block-checkpoint.md)

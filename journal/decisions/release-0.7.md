@@ -12,6 +12,7 @@
 | The fixes of bounds, closings, grants and queries | 3 | 3 | 3 |
 | The fixes of storage and recoveries | 5 | 4 | 2 |
 | The fixes of the fallback and relays | 3 | 3 | 3 |
+| The last corrections | 2 | 1 | 1 |
 | [Power losses during the upgrade](power-loss-migration-0.7.md) | 0 | | |
 
 An independent reader [checked the changed tests, and built the mutants](changed-tests-0.7.md).
@@ -39,7 +40,25 @@ The attempts at [a retry on a duplicate board](request-identity.md), [ties on a 
 
 ## Long checks
 
-LONG
+The machine had a load average of 90 to 150. After `9cab6615` the engine changed twice: the replay of a detached repair (`df3bfd69`), and one line of the log mirror's space.
+
+**Simulator.** 5,000 seeds from 700000 on, in [the ten campaigns of 0.6.0](release-0.6.md#simulator), at `df3bfd69`. Nothing was undelivered, and one seed has a violation.
+In seed 770039 of `--relays-only --random-durations`, a restored archive writes off a transaction that the checker expects meetings to have brought. It needs both the injected disk faults and relay budgets of 2,000 bytes.
+`d8c92cc0` fails too, and 0.6.0 passes its own history of that seed. Whether the engine or the checker's estimate of such a relay is wrong is **not established**.
+
+**Audit with `--long`,** from 0.6.0 at `9cab6615`. Besides the check of the logs above, it showed [two stalls](../bugs/0.7/crew-stays-stale-behind-small-gateway.md).
+
+**Long tests,** started at `9cab6615`. These passed: a fault at every file call, the long campaign of mutated files, two million relayed transactions, discovery after an outage, and the checker's detection rates.
+
+**Records of clients' requests,** with an independent checker whose rules name 107 of the 343 promises.
+
+| build | runs | requests | restores | lost databases | write-offs | failed runs |
+|---|--:|--:|--:|--:|--:|--:|
+| `9cab6615` | 115 | 8,291 | 859 | 394 | 183 | 1 |
+| `df3bfd69`, and a debug build of that engine | 126 | 4,842 | 301 | 921 | 110 | 4 |
+
+A second tester traced the five. Three are faults of the checker, one probably is, and one is the documented loss of causal order through a write-off. The last three of those also fail on 0.6.0.
+The checker damages no archive, fills no disk and cuts no power. It exempts more than the manual does: any 503, each request before a written-off repair, and stalls of up to 60 rounds behind relays.
 
 ## Installation
 
@@ -52,13 +71,13 @@ A model counted by reading. A bug is a row of the list of 0.6.0's known bugs, a 
 
 | state | count |
 |---|--:|
-| Fixed or undone | 210 |
-| Open, with an expected failure | 32 |
-| Open, in the README's list without a test | 41 |
+| Fixed or undone | 211 |
+| Open, with an expected failure | 33 |
+| Open, in the README's list without a test | 44 |
 | Single failures of earlier builds, not traced | 6 |
 | Stated in the manual as a limit | 45 |
 | Accepted as proven or as designed | 7 |
-| All | 341 |
+| All | 346 |
 
 The six are an archive that repaired once more after a restart, a task that one audit showed twice after a kill, an exit of a tablet with status -1, endless repairs after a write-off,
 three live tablets that stayed 151 s behind, and slow settling with small relay budgets. None has recurred.
