@@ -55,6 +55,7 @@ class Device:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
 
     def wait_until_ready(self) -> None:
+        assert self.process.stdout
         line = self.process.stdout.readline()
         if not line:
             raise ConnectionError(f"{self.directory} exited with status {self.process.wait()} at its start")
@@ -82,7 +83,7 @@ class Device:
         return result
 
     def read_boards(self) -> dict[str, Any]:
-        return self.send_request("POST", "/v1/read", {"include_properties": True})["boards"]
+        return dict(self.send_request("POST", "/v1/read", {"include_properties": True})["boards"])
 
     def sync_with(self, peer: "Device") -> None:
         result = self.send_request("POST", "/v1/sync", {"address": peer.addresses["listen"], "relay": False})
@@ -169,7 +170,7 @@ def write_until_power_loss(device: Device, start_s: float, loss_after_s: float |
     uses_stop = loss_after_s is None or random.random() < 0.5
     board_ids = device.read_events("expected")[0]["boards"]
     key_prefix = f"{NEW_PREFIX}{device.name}-{len(device.read_events('spawn'))}"
-    if not uses_stop:
+    if not uses_stop and loss_after_s is not None:
         time.sleep(max(0, loss_after_s - run_s))
     device.spawn_node()
     device.record_event("spawn")
@@ -284,7 +285,7 @@ def count_interruptions(device: Device, last_mirror_bytes: int, full_mirror_byte
 def check_group(options: argparse.Namespace, group: int) -> tuple[Counter[str], list[str]]:
     """Checks each device, the uploads to the archive, and the archive after the loss of its database."""
     archive, *tablets = devices = list_devices(options, group)
-    counts, failures, mirror_bytes = Counter[str](), [], measure_log_mirror(archive)
+    counts, failures, mirror_bytes = Counter[str](), list[str](), measure_log_mirror(archive)
     try:
         with archive.run_node():
             failures += (f"archive: {failure}" for failure in find_device_failures(archive))
