@@ -326,6 +326,7 @@ Each has a file of its own.
 - [The log mirror kept the space of a bundle's import](bugs/0.7/log-mirror-keeps-bundle-space.md)
 - [During a backup an archive refused commits and uploads while its log mirror grew](bugs/0.7/log-mirror-keeps-checkpoint-space.md)
 - [The log mirror kept the space of an archive's rebuild](bugs/0.7/log-mirror-keeps-rebuild-space.md)
+- [The long run of the repair model fails](bugs/0.7/long-repair-model-fails.md)
 - [An archive did not push a view above one frame](bugs/0.7/long-view-is-not-pushed.md)
 - [After a lost causal past, a tablet refuses writes on a board that was created later (open)](bugs/0.7/lost-past-blocks-later-board.md)
 - [A compaction failed when it found damage](bugs/0.7/maintenance-fails-on-damage.md)

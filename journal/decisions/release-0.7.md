@@ -46,9 +46,10 @@ The machine had a load average of 90 to 150. After `9cab6615` the engine changed
 In seed 770039 of `--relays-only --random-durations`, a restored archive writes off a transaction that the checker expects meetings to have brought. It needs both the injected disk faults and relay budgets of 2,000 bytes.
 `d8c92cc0` fails too, and 0.6.0 passes its own history of that seed. Whether the engine or the checker's estimate of such a relay is wrong is **not established**.
 
-**Audit with `--long`,** from 0.6.0 at `9cab6615`. Besides the check of the logs above, it showed [two stalls](../bugs/0.7/crew-stays-stale-behind-small-gateway.md).
+**Audit with `--long`,** from 0.6.0 at `9cab6615`. 184 runs passed, and 4 failed: the check of the logs above, [two stalls](../bugs/0.7/crew-stays-stale-behind-small-gateway.md), and `gateways-backlog` with seed 4.
+There a tablet behind a full gateway of 600 kB still joined a board after four round trips, as in the failure of `gateways` above. Its directories were not examined further.
 
-**Long tests,** started at `9cab6615`. These passed: a fault at every file call, the long campaign of mutated files, two million relayed transactions, discovery after an outage, and the checker's detection rates.
+**Long tests,** started at `9cab6615`. These passed: a fault at every file call, the long campaign of mutated files, two million relayed transactions, discovery after an outage, and the checker's detection rates. [The repair model fails](../bugs/0.7/long-repair-model-fails.md).
 
 **Records of clients' requests,** with an independent checker whose rules name 107 of the 343 promises.
 
@@ -73,11 +74,11 @@ A model counted by reading. A bug is a row of the list of 0.6.0's known bugs, a 
 |---|--:|
 | Fixed or undone | 211 |
 | Open, with an expected failure | 33 |
-| Open, in the README's list without a test | 44 |
+| Open, in the README's list without a test | 47 |
 | Single failures of earlier builds, not traced | 6 |
 | Stated in the manual as a limit | 45 |
 | Accepted as proven or as designed | 7 |
-| All | 346 |
+| All | 349 |
 
 The six are an archive that repaired once more after a restart, a task that one audit showed twice after a kill, an exit of a tablet with status -1, endless repairs after a write-off,
 three live tablets that stayed 151 s behind, and slow settling with small relay budgets. None has recurred.
