@@ -24,9 +24,6 @@ pub struct SessionConfig {
     pub is_local: bool,
     /// If false, the host ends the session once it is complete, so it starts no round after that.
     pub is_live: bool,
-    /// Whether the peer has the same [`CODEC_VERSION`](crate::codec::CODEC_VERSION). If not, the session uses the
-    /// plain encoding. It is equal on both sides.
-    pub has_common_codec: bool,
     /// The round trip of the handshake.
     pub round_trip_ms: u64,
     /// On the dialer, the time from the first packet of the connection to the end of its handshake.
@@ -46,7 +43,6 @@ impl SessionConfig {
             is_metered: false,
             is_local: false,
             is_live: true,
-            has_common_codec: true,
             round_trip_ms: 0,
             dial_ms: 0,
         }

@@ -4,7 +4,6 @@ use bytes::Bytes;
 
 use super::channel::Channel;
 use super::codec::{FrameDecoder, FrameEncoder};
-use super::sets::Encoding;
 use super::wire::Frame;
 use crate::codec::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, References, SlotPosition,
@@ -21,9 +20,6 @@ pub(super) const LARGE_VALUE_LENGTH: usize = 24 << 10;
 /// With frames of twice that, the window of a 20 kB/s link stays at two, which use three quarters of it.
 const COMPACT_FRAME_LENGTHS: (usize, usize) = (1 << 10, 4 << 10);
 
-/// The uncompressed length of a bulk frame on an uplink.
-const MIN_BULK_FRAME_LENGTH: usize = 16 << 10;
-
 /// A stream refers to entries of about this many bytes at most. More would exceed the memory of its models.
 const MAX_REFERENCE_LENGTH: usize = 8 << 20;
 
@@ -33,11 +29,7 @@ const BULK_HEADER_LENGTH: u64 = 5;
 /// The uncompressed length of the next frame if it is to be a bulk frame. A local link gets those unless
 /// `prefers_compact`.
 pub(super) fn choose_bulk_length(channel: &Channel, prefers_compact: bool) -> Option<usize> {
-    let length = channel.link.get_bulk_frame_length();
-    match channel.encoding {
-        Encoding::Plain => Some(length.unwrap_or(MIN_BULK_FRAME_LENGTH)),
-        Encoding::Compact => length.filter(|_| !prefers_compact),
-    }
+    channel.link.get_bulk_frame_length().filter(|_| !prefers_compact)
 }
 
 pub(super) fn is_large(entry: &Entry) -> bool {

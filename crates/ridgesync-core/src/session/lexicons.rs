@@ -1,17 +1,16 @@
-//! Spreads the fleet's [`Lexicon`], and chooses the one that a session's encoders use (journal/decisions/lexicon.md).
+//! Spreads the fleet's [`Lexicon`] (journal/decisions/lexicon.md).
 //!
 //! Each side offers its current lexicon. A device takes the one with the highest generation and id, a part at a time,
 //! after all else that it asks for.
 
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::channel::{Channel, Inputs};
 use super::hub::LastTraining;
-use super::sets::Encoding;
 use super::wire::Message;
+use super::wire::lexicons::{LexiconMessage, Offer};
 use super::work::{PendingWork, Work};
-use crate::codec::{Lexicon, LexiconManifest, decode_lexicon_part, encode_lexicon_part, train_lexicon};
+use crate::codec::{Lexicon, decode_lexicon_part, encode_lexicon_part, train_lexicon};
 use crate::{DecodeError, ProtocolPath};
 
 /// An archive trains again when its entries have grown by this factor, or when they have grown at all after the interval.
@@ -21,63 +20,6 @@ const TRAINING_GROWTH_FACTOR: u64 = 4;
 const ARCHIVE_LEXICON_COUNT: usize = 2;
 /// A session keeps this many, for the streams that the peer has started on earlier offers.
 const MAX_SESSION_LEXICON_COUNT: usize = 4;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) enum LexiconMessage {
-    /// The sender decodes and serves this lexicon for the rest of the session.
-    Offer(Offer),
-    /// Asks for the part `index` of an offered lexicon. At most one request is open.
-    Request { id: u64, index: u8 },
-    /// Answers a request with the compact part, or with no bytes if the sender lacks it. The first has the manifest.
-    Part {
-        manifest: Option<LexiconManifest>,
-        #[serde(with = "serde_bytes")]
-        bytes: Vec<u8>,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Offer {
-    pub generation: u32,
-    #[serde(with = "postcard::fixint::le")]
-    pub id: u64,
-    pub part_count: u8,
-    pub is_complete: bool,
-}
-
-/// The lexicons that the streams of one session can use.
-#[derive(Default)]
-pub(super) struct SessionLexicons {
-    /// The current one first.
-    own: Vec<Lexicon>,
-    peer_offer: Option<Offer>,
-}
-
-impl SessionLexicons {
-    /// The parts that both sides have of the lexicon that the peer has offered.
-    pub fn find_common(&self) -> Option<Lexicon> {
-        let offer = self.peer_offer?;
-        Some(self.find_own(offer.id)?.truncate_parts(offer.part_count.into()))
-    }
-
-    /// For an upload, which may fail: this device's own if the archive has made no offer yet, or has just replaced it.
-    pub fn guess_common(&self) -> Option<Lexicon> {
-        let is_probable = |own: &&Lexicon| {
-            self.peer_offer
-                .is_none_or(|offer| offer.generation.checked_sub(1) == Some(own.manifest().generation))
-        };
-        self.find_common().or_else(|| self.own.first().filter(is_probable).cloned())
-    }
-
-    /// Those that the peer's encoders may use.
-    pub fn list_own(&self) -> Vec<Lexicon> {
-        self.own.clone()
-    }
-
-    fn find_own(&self, id: u64) -> Option<&Lexicon> {
-        self.own.iter().find(|lexicon| lexicon.id() == id)
-    }
-}
 
 /// The offers and the parts of one session.
 #[derive(Default)]
@@ -96,10 +38,8 @@ impl LexiconExchange {
     /// Sends the first offer, which must precede every compact frame.
     pub fn start(inputs: &Inputs<'_>, channel: &mut Channel) -> Self {
         let mut exchange = Self::default();
-        if channel.encoding == Encoding::Compact {
-            inputs.hub.lock_lexicons().load_once(inputs.store);
-            exchange.send_offer(inputs, channel);
-        }
+        inputs.hub.lock_lexicons().load_once(inputs.store);
+        exchange.send_offer(inputs, channel);
         exchange
     }
 
@@ -110,7 +50,6 @@ impl LexiconExchange {
         channel: &mut Channel,
     ) -> Result<(), DecodeError> {
         match message {
-            _ if channel.encoding != Encoding::Compact => {}
             LexiconMessage::Offer(offer) => channel.lexicons.peer_offer = Some(offer),
             LexiconMessage::Request { id, index } => self.peer_request = Some((id, index)),
             LexiconMessage::Part { manifest, bytes } => {
@@ -140,9 +79,6 @@ impl LexiconExchange {
         inputs: &Inputs<'_>,
         channel: &mut Channel,
     ) {
-        if channel.encoding != Encoding::Compact {
-            return;
-        }
         if !is_serving {
             self.answer_request(channel);
             train_if_due(inputs, channel);

@@ -1,9 +1,9 @@
 //! The start of a session: `Hello`, and the agreement on the first sets.
 
-use super::alerts::AlertPositions;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
+use super::wire::alerts::AlertPositions;
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
 use crate::store::peer_cache::CacheKey;
 use crate::{DotSet, ProtocolPath};
@@ -40,7 +40,6 @@ impl Opening {
             inputs.hub.lock_recent_views().record_view(state, now);
         }
         channel.send(Message::Hello(Hello {
-            features: 0,
             relay: inputs.is_relaying(),
             is_courier: config.is_courier,
             declared_class: config.into(),
@@ -109,7 +108,7 @@ impl Opening {
             // With the parts that an interrupted session has brought, a long cut resumes where it ended.
             Proposer::new(state, cut.union(state.remote().dots()), leader_baseline.or_else(own_baseline))
         });
-        let (base, sets) = proposer.propose_base(channel.encoding);
+        let (base, sets) = proposer.propose_base();
         channel.send(Message::Base(base));
         channel.start_sets(sets, inputs.get_tuning());
         self.has_sets = true;
@@ -127,7 +126,7 @@ impl Opening {
                 circumstance: "from the listener, or after an accepted one",
             });
         }
-        match resolve_base(base, inputs.state, inputs.store, channel.encoding)? {
+        match resolve_base(base, inputs.state, inputs.store)? {
             Ok(sets) => {
                 channel.start_sets(sets, inputs.get_tuning());
                 self.has_sets = true;
@@ -157,7 +156,7 @@ impl Opening {
         if mismatch.is_none() && owner == Some(inputs.state.device()) {
             channel.deliveries.push(CacheKey::Baselines(inputs.config.peer).remove_value());
         }
-        match proposer.map(|proposer| proposer.record_rejection(mismatch, channel.encoding)).transpose()? {
+        match proposer.map(|proposer| proposer.record_rejection(mismatch)).transpose()? {
             Some(true) => Ok(()),
             _ => Err(SessionError::Unexpected {
                 message: "BaseRejected",

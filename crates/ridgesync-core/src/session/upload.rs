@@ -3,7 +3,7 @@
 use super::channel::{Channel, Inputs};
 use super::config::SessionError;
 use super::frames::{EntryReader, EntryWriter, LARGE_VALUE_LENGTH};
-use super::serve::Source;
+use super::source::Source;
 use super::streams::UPLOAD;
 use super::wire::Response;
 use crate::codec::References;

@@ -239,20 +239,6 @@ fn an_idle_uplink_sends_two_short_messages_in_160_s_and_renews_the_age() {
 }
 
 #[test]
-fn devices_with_different_codecs_catch_up_and_join_in_the_plain_encoding() {
-    let mut network = create_backlog('A', 5_000);
-    let compact_bytes = network.meet_archive(TABLET + 1);
-    network.configure = |config| SessionConfig { has_common_codec: false, ..config };
-    network.fleet.add(TABLET, "A");
-    network.fleet.change_replica_set(TABLET, "X", "");
-    let plain_bytes = network.meet_archive(TABLET);
-    assert_current(&network, TABLET);
-    assert_eq!([ARCHIVES[0], TABLET].map(|device| network.fleet.get_count(device, 'A')), [Some(1); 2]);
-    assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(0));
-    assert!(plain_bytes > compact_bytes, "{plain_bytes} against {compact_bytes}");
-}
-
-#[test]
 fn relay_data_waits_for_the_memory_of_other_responses_and_catch_ups_do_not() {
     let mut network = create_backlog('X', 4_000);
     network.configure = |config| SessionConfig { is_metered: true, ..config };

@@ -51,16 +51,8 @@ impl Execution {
             config.retention_s = *[600, 86_400, 7 * 86_400].choose(&mut random).unwrap();
             config.min_coalesced_count = *[None, Some(1), Some(4)].choose(&mut random).unwrap();
             config.tuning = Tuning::from_seed(seed);
-            let has_codec = random.random_bool(0.9);
             let replica = Replica::open(config, MemoryStore::new()).unwrap();
-            Device {
-                has_codec,
-                config,
-                replica,
-                hub: Hub::default(),
-                observed: Transactions::new(),
-                clock_offset_s: 0,
-            }
+            Device { config, replica, hub: Hub::default(), observed: Transactions::new(), clock_offset_s: 0 }
         };
         let devices = (0..tablet_count + archive_count).map(create_device).collect();
         let network = Network {

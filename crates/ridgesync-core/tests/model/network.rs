@@ -12,8 +12,6 @@ use crate::oracle::{Oracle, Transactions};
 pub const METERED_ROUND_TRIP_MS: u64 = 40;
 
 pub struct Device {
-    /// Devices that differ in this use the plain encoding.
-    pub has_codec: bool,
     pub config: ReplicaConfig,
     pub replica: Replica<MemoryStore>,
     pub hub: Hub,
@@ -108,7 +106,6 @@ impl Network {
                 relay: relay[side],
                 round_trip_ms,
                 is_metered: round_trip_ms == METERED_ROUND_TRIP_MS && side == 0,
-                has_common_codec: device.has_codec == self.devices[peer].has_codec,
                 ..SessionConfig::new(DeviceId(peer as u32), is_peer_archive, side == 0)
             };
             let (view, now) = (device.replica.view(), self.get_time(devices[side]));

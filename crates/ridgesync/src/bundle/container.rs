@@ -7,7 +7,6 @@ use std::io::{self, Read, Write};
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use icu_normalizer::ComposingNormalizerBorrowed;
-use ridgesync_core::PROTOCOL_VERSION;
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
 use ring::digest::{self, Digest, SHA256};
 
@@ -15,6 +14,9 @@ use super::BundleFileError;
 
 /// The first bytes of every bundle file.
 pub(crate) const MAGIC: &[u8; 16] = b"ridgesync bundle";
+
+/// The version of the container and of its records. It is independent of the protocol's.
+const FORMAT_VERSION: u8 = 7;
 
 /// After `MAGIC` and the version: whether the file is encrypted, the fleet's fingerprint as text, and the salt.
 const FINGERPRINT_LENGTH: usize = 16;
@@ -38,7 +40,7 @@ pub(super) struct ContainerWriter<W> {
 impl<W: Write> ContainerWriter<W> {
     pub fn new(mut output: W, fleet: &str, passphrase: Option<&str>) -> io::Result<Self> {
         let salt: [u8; SALT_LENGTH] = rand::random();
-        let flags = [PROTOCOL_VERSION as u8, passphrase.is_some().into()];
+        let flags = [FORMAT_VERSION, passphrase.is_some().into()];
         let preamble = [&MAGIC[..], &flags, fleet.as_bytes(), &salt].concat();
         output.write_all(&preamble)?;
         output.write_all(&crc32fast::hash(&preamble).to_le_bytes())?;
@@ -107,7 +109,7 @@ impl<R: Read> ContainerReader<R> {
         if !MAGIC.starts_with(&magic) {
             return Err(BundleFileError::NotBundle.into());
         }
-        let (found, expected) = (input.read_bytes(1)?[0], PROTOCOL_VERSION as u8);
+        let (found, expected) = (input.read_bytes(1)?[0], FORMAT_VERSION);
         if found != expected {
             return Err(BundleFileError::UnsupportedVersion { found, expected }.into());
         }

@@ -62,7 +62,6 @@ pub(crate) struct Connection {
     pub round_trip: Duration,
     /// On the dialer, the time of both handshakes.
     pub dial_duration: Duration,
-    pub has_common_codec: bool,
     /// Whether the dialer continues an open session on it.
     pub is_redial: bool,
     pub token: SessionToken,
@@ -254,7 +253,6 @@ impl Endpoint {
         if state.alpn_protocol().is_none() {
             return Err(Error::Handshake { address, reason: tls::describe_version_mismatch() });
         }
-        let has_common_codec = state.alpn_protocol() == Some(tls::get_codec_name().as_bytes());
         let is_redial = state.alpn_protocol() == Some(tls::get_redial_name().as_bytes());
         let certificate = state.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(|certificate| self.trust.parse_device(certificate).ok());
@@ -271,7 +269,6 @@ impl Endpoint {
             local_address,
             round_trip,
             dial_duration: Duration::ZERO,
-            has_common_codec,
             is_redial,
             token,
             counts,

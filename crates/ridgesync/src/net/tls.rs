@@ -6,7 +6,6 @@
 use std::fmt;
 use std::sync::Arc;
 
-use ridgesync_core::codec::CODEC_VERSION;
 use ridgesync_core::{DeviceId, PROTOCOL_VERSION};
 use rustls::client::Resumption;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
@@ -32,14 +31,9 @@ pub(crate) const OWN_REVOCATION_REASON: &str = "this device is revoked";
 /// Tells whether a device has been revoked.
 pub(crate) type RevocationCheck = Box<dyn Fn(DeviceId) -> bool + Send + Sync>;
 
-/// The ALPN name of the wire protocol with the plain encoding, which every release from 0.4 on speaks.
+/// The ALPN name of the wire protocol.
 pub(super) fn get_protocol_name() -> String {
     format!("ridgesync/{PROTOCOL_VERSION}")
-}
-
-/// The ALPN name of the protocol with this release's codec. Both sides prefer it.
-pub(super) fn get_codec_name() -> String {
-    format!("{}+{CODEC_VERSION}", get_protocol_name())
 }
 
 /// The ALPN name of a connection that continues the byte stream of an open session.
@@ -67,7 +61,7 @@ pub(super) fn build_configs(
         .dangerous()
         .with_custom_certificate_verifier(verifier.clone())
         .with_client_auth_cert(chain.clone(), identity.key.clone_key())?;
-    client.alpn_protocols = vec![get_codec_name().into_bytes(), get_protocol_name().into_bytes()];
+    client.alpn_protocols = vec![get_protocol_name().into_bytes()];
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
 

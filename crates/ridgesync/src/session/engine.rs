@@ -59,7 +59,6 @@ impl Engine {
             is_metered: metered,
             is_local: local,
             is_live: live,
-            has_common_codec: handle.has_common_codec,
             round_trip_ms: handle.round_trip.as_millis() as u64,
             dial_ms: handle.dial_duration.as_millis() as u64,
             ..SessionConfig::new(

@@ -169,7 +169,7 @@ fn a_second_repair_of_a_task_repeats_no_stamp_of_the_first() {
     assert!(total_length - first_length < 2 * TASK_COUNT, "{total_length} B against {first_length} B");
 }
 
-/// Peers must compute the same probabilities on every platform. A deliberate change needs a new `CODEC_VERSION`.
+/// Peers must compute the same probabilities on every platform. A deliberate change needs a new `PROTOCOL_VERSION`.
 #[test]
 fn the_wire_format_of_repairs_is_unchanged() {
     let (upload, repairs) = create_repeated_conflicts();

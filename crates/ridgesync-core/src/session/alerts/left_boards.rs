@@ -3,12 +3,12 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::messages::AlertMessage;
 use super::receiver::Receiver;
 use super::sender::Sender;
 use super::{is_scarce, send_message};
 use crate::BoardSet;
 use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::wire::alerts::AlertMessage;
 use crate::store::peer_cache::CacheKey;
 use crate::types::serialization::compute_hash;
 

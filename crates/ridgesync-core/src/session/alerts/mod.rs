@@ -3,7 +3,6 @@
 //! Each side follows the other's log. The `receiver` remembers how far it has come, and the `sender` continues from there.
 
 mod left_boards;
-mod messages;
 mod receiver;
 mod selection;
 mod sender;
@@ -11,7 +10,6 @@ mod sender;
 mod tests;
 
 use self::left_boards::{LeftBoardGossip, record_left_boards};
-pub(super) use self::messages::*;
 use self::receiver::Receiver;
 use self::sender::Sender;
 use super::channel::{Channel, Inputs, Peer};
@@ -20,6 +18,7 @@ use super::fetch::CrewRole;
 use super::peer_messages::collect_missing_dots;
 use super::serve::Serve;
 use super::wire::Message;
+use super::wire::alerts::{AlertMessage, AlertPositions, ScopeStatement, Tier};
 use crate::alerts::{AlertBatch, AlertDelivery};
 use crate::{DecodeError, Delivery};
 

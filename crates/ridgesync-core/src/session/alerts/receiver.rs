@@ -3,12 +3,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::left_boards::load_left_boards;
-use super::messages::{AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier};
 use super::{is_scarce, send_message};
 use crate::alerts::LogPosition;
 use crate::session::channel::{Channel, Inputs};
-use crate::session::sets::WireSet;
+use crate::session::sets::{Encoding, WireSet};
 use crate::session::wire::Message;
+use crate::session::wire::alerts::{
+    AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier,
+};
 use crate::state::State;
 use crate::store::peer_cache::CacheKey;
 use crate::view::ViewId;
@@ -222,13 +224,13 @@ impl Receiver {
                 None => StatedScope::Paused,
                 Some(Scope::Only(boards)) if has_sets => StatedScope::Boards(boards.clone().into()),
                 Some(Scope::Only(boards)) => {
-                    StatedScope::Encoded(boards.encode(&BoardSet::default(), channel.encoding))
+                    StatedScope::Encoded(boards.encode(&BoardSet::default(), Encoding::Compact))
                 }
                 Some(Scope::Except(_)) => StatedScope::All,
             },
             restart_count: statement.restart_count,
             earlier: earlier
-                .map(|(boards, position)| (*position, boards.encode(&reference, channel.encoding))),
+                .map(|(boards, position)| (*position, boards.encode(&reference, Encoding::Compact))),
         }));
         statement.scope = Some(scope);
     }

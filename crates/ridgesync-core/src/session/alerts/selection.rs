@@ -2,9 +2,9 @@
 
 use foldhash::{HashMap, HashSet};
 
-use super::messages::Tier;
 use crate::alerts::{AlertBatch, Record, RecordKey, Thread};
 use crate::session::channel::{Inputs, Peer};
+use crate::session::wire::alerts::Tier;
 use crate::{BoardSet, DeviceId, Scope};
 
 /// Relays carry an archived thread up to this age. An older one comes only from a device that stores it already.

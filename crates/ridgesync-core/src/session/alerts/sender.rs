@@ -5,14 +5,16 @@
 
 use std::collections::VecDeque;
 
-use super::messages::{AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier};
 use super::selection::{Exchanged, Selection, create_full_scope, is_recent, select_records};
 use super::{deliver_batch, is_scarce, is_upload, send_message};
 use crate::alerts::{AlertBatch, AlertId, BatchBuilder, LogPosition, Record, Thread};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::serve::Serve;
-use crate::session::sets::WireSet;
+use crate::session::sets::{Encoding, WireSet};
+use crate::session::wire::alerts::{
+    AlertMessage, AlertPositions, Checkpoint, ScopeStatement, StatedScope, Tier,
+};
 use crate::{BoardSet, DecodeError, Scope};
 
 /// The express's bytes for each [`Use`], in each session and for each change of the log. Only the first hold for a
@@ -187,7 +189,7 @@ impl Sender {
             StatedScope::Encoded(bytes) => PeerScope::Known(Scope::Only(BoardSet::decode(
                 &bytes,
                 &BoardSet::default(),
-                channel.encoding,
+                Encoding::Compact,
             )?)),
         };
         let reference = match &cursor.scope {
@@ -195,7 +197,7 @@ impl Sender {
             _ => BoardSet::default(),
         };
         let decode_earlier = |(position, bytes): (u32, Vec<u8>)| {
-            BoardSet::decode(&bytes, &reference, channel.encoding)
+            BoardSet::decode(&bytes, &reference, Encoding::Compact)
                 .map(|boards| (Scope::Only(boards), position))
         };
         cursor.earlier = earlier.filter(|_| !self.is_reset).map(decode_earlier).transpose()?;

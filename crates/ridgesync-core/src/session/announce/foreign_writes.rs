@@ -1,7 +1,7 @@
 //! Sends [`ForeignWrites`] after the archived entries that a peer has gained in the session.
 
 use crate::session::channel::{Channel, Inputs, Peer};
-use crate::session::sets::WireSet;
+use crate::session::sets::{Encoding, WireSet};
 use crate::session::wire::Message;
 use crate::state::ForeignWrites;
 use crate::{BoardSet, Cut, Delivery, DotSet};
@@ -60,7 +60,7 @@ impl ForeignWriteGossip {
             self.next_ms = now.monotonic_ms + inputs.get_tuning().announce.foreign_writes_interval_ms;
         }
         let boards = known.boards.difference(&self.sent_boards);
-        let length = boards.encode(&channel.known_directory, channel.encoding).len();
+        let length = boards.encode(&channel.known_directory, Encoding::Compact).len();
         if length as u64 <= MIN_LENGTH_LIMIT + added_count / DOTS_PER_BYTE {
             self.sent_boards = known.boards.clone();
             channel.send(Message::ForeignWrites { cut: cut.into(), added_boards: boards.into() });

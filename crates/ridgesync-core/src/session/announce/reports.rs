@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
-use crate::session::sets::WireSet;
+use crate::session::sets::{Encoding, WireSet};
 use crate::session::wire::{self, Message};
 use crate::state::{ArchiveTime, MAX_PATH_LENGTH, Profile, Report, State};
 use crate::store::peer_cache::CacheKey;
@@ -122,7 +122,7 @@ impl ReportExchange {
             return Err(DecodeError::Malformed("a report's path, name or release is too long"));
         }
         let decode_profile = |wire::Profile { name, release, reference, boards }| {
-            BoardSet::decode(&boards, &reference, channel.encoding).map(|boards| Profile {
+            BoardSet::decode(&boards, &reference, Encoding::Compact).map(|boards| Profile {
                 name,
                 release,
                 boards,
@@ -265,7 +265,7 @@ impl ReportExchange {
             wire::Profile {
                 name,
                 release,
-                boards: boards.encode(&reference, channel.encoding),
+                boards: boards.encode(&reference, Encoding::Compact),
                 reference: reference.into(),
             }
         });

@@ -2,21 +2,18 @@
 //!
 //! Each side states its offers and requests. The `receiver` chooses among the peer's offers, and the `sender` fills an idle link.
 
-mod messages;
 mod receiver;
 mod sender;
 mod store;
 
 use std::sync::Arc;
 
-pub(super) use self::messages::AttachmentMessage;
 use self::receiver::Receiver;
 use self::sender::Sender;
-pub use self::store::{
-    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
-};
+pub use self::store::{Admission, AttachmentStore, Downloader, OfferScope};
 use super::channel::{Channel, Inputs, Peer};
 use super::wire::Message;
+use super::wire::attachments::{AttachmentMessage, AttachmentRequest};
 
 /// What the rest of the session allows in one poll.
 #[derive(Clone, Copy)]

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use super::messages::AttachmentMessage;
-use super::store::{
-    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader,
-};
+use super::store::{Admission, AttachmentStore, Downloader};
 use super::{CarriedRequests, send_message};
 use crate::session::channel::{Channel, Inputs};
+use crate::session::wire::attachments::{
+    AttachmentId, AttachmentMessage, AttachmentOffer, AttachmentRequest,
+};
 
 /// This many downloads are open at once, so that the link does not idle between two. Twice as many if users wait for them.
 const MAX_DOWNLOAD_COUNT: usize = 8;

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::messages::AttachmentMessage;
-use super::store::{
-    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, OfferScope,
-};
+use super::store::{AttachmentStore, OfferScope};
 use super::{CarriedRequests, send_message};
 use crate::session::channel::{Channel, Inputs};
+use crate::session::wire::attachments::{
+    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentMessage, AttachmentOffer, AttachmentRequest,
+};
 
 /// The bytes in a frame on an uplink, on a local link, and on a local link with a large window.
 const UPLINK_FRAME_LENGTH: usize = 4 << 10;

@@ -1,6 +1,6 @@
 //! The bytes of a bundle: records, each a LEB128 length and a [`Record`] in postcard encoding.
 //!
-//! Entries, slots and sets have the bulk and plain encodings, which do not depend on the codec version.
+//! Entries, slots and sets have the bulk and plain encodings. A change of these needs a new version of the bundle format.
 
 use serde::{Deserialize, Serialize};
 

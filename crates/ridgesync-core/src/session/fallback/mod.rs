@@ -8,8 +8,6 @@ mod answer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use self::answer::{deliver_news, import_answer, plan_answer, write_answer};
 use super::channel::{Channel, Inputs, Peer};
 use super::fetch::{CrewRole, Fetch};
@@ -17,10 +15,9 @@ use super::hub::ProtocolPath;
 use super::serve::Serve;
 use super::streams::{ACTIVE, CREW_BOARDS, NEIGHBORHOOD, REFILL};
 use super::wire::Message;
+use super::wire::fallback::{FallbackMessage, FlowStatus, Statement};
 use super::work::{PendingWork, Work};
-use crate::state::{
-    BundleId, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion, FlowPart, MAX_LAG_S, State,
-};
+use crate::state::{BundleId, FallbackNeed, FallbackNews, FallbackRequest, FlowPart, MAX_LAG_S, State};
 use crate::{DecodeError, DeviceId};
 
 /// Statements take about this many bytes before this side's boards are current.
@@ -39,35 +36,6 @@ const LOCAL_PART_LENGTH: u32 = 4 << 10;
 /// Parts earn this many bytes of the link for each byte of prefetching, and one for each of other responses.
 const PREFETCH_RATIO: i64 = 7;
 const MAX_CREDIT_BYTES: i64 = 64 << 10;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum FallbackMessage {
-    Statement(Box<Statement>),
-    Part(FlowPart),
-    /// The sender has processed this many of the other messages, and has nothing more to send.
-    Settled(u32),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Statement {
-    pub requester: DeviceId,
-    pub status: FlowStatus,
-    pub hop_count: u8,
-    pub lifetime_s: u64,
-    /// The first statement of an open attempt has it, unless the receiver has named that attempt.
-    pub need: Option<FallbackNeed>,
-}
-
-/// What a device has and takes for one request.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FlowStatus {
-    pub version: FallbackVersion,
-    pub is_open: bool,
-    /// Its bundle, and the offset at which that continues. Without one it takes any from its start.
-    pub position: Option<(BundleId, u32)>,
-    /// It takes the bytes below this offset.
-    pub max_end: u32,
-}
 
 #[derive(Default)]
 pub(super) struct FallbackExchange {

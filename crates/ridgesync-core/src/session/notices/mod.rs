@@ -11,14 +11,12 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 
-pub(super) use self::postponed::{PostponedNotices, poll_postponed_notices, send_required_notices};
+pub(super) use self::postponed::{poll_postponed_notices, send_required_notices};
 use self::postponed::{queue_notices, send_postponed_notices};
-pub(super) use self::reconciliation::NoticeRanges;
-#[cfg(test)]
-pub(super) use self::reconciliation::{KeyRange, RangeStatement};
 use self::reconciliation::{Reconciliation, compute_key};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_bytes;
+use super::wire::notices::NoticeRanges;
 use super::wire::{MAX_FRAME_LENGTH, Message, deserialize};
 use crate::types::serialization::{compute_hash, serialize};
 use crate::{DecodeError, Delivery, Notice, SignedNotice};

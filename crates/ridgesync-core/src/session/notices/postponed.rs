@@ -10,25 +10,6 @@ use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{CatchUp, Purpose, Request};
 use crate::store::StoreError;
 
-#[derive(Default)]
-pub(in crate::session) struct PostponedNotices {
-    /// Ascending by key.
-    notices: Vec<SignedNotice>,
-    has_planned_catch_up: bool,
-    /// When the peer's inventory arrived without a request on its active boards.
-    inventory_ms: Option<u64>,
-}
-
-impl PostponedNotices {
-    pub fn is_empty(&self) -> bool {
-        self.notices.is_empty()
-    }
-
-    pub(super) fn iter(&self) -> impl ExactSizeIterator<Item = &SignedNotice> {
-        self.notices.iter()
-    }
-}
-
 /// Postpones those of the `due` notices that are about repeated requests, and sends the others.
 pub(super) fn queue_notices(due: Vec<SignedNotice>, peer: &Peer, channel: &mut Channel) {
     let (postponed, others): (Vec<_>, Vec<_>) =

@@ -6,8 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use serde::{Deserialize, Serialize};
-
+use crate::session::wire::notices::{Fingerprint, KeyRange, NoticeRanges, RangeStatement};
 use crate::types::serialization::{compute_hash, serialize};
 use crate::{Notice, SignedNotice};
 
@@ -25,34 +24,6 @@ const BUCKET_COUNT: usize = 1 << BUCKET_BIT_COUNT;
 
 /// A turn describes no further range above the first length. That doubles up to the second once notices are on their way.
 const TURN_LENGTHS: (usize, usize) = (512, 32 << 10);
-
-/// The number of keys in a range, and their wrapping sum.
-type Fingerprint = (u32, u64);
-
-/// The keys that equal `prefix` without their lowest `shift` bits.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) struct KeyRange {
-    pub prefix: u64,
-    pub shift: u8,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) enum RangeStatement {
-    /// The sender's fingerprint of each bucket of the range.
-    Buckets(Vec<Fingerprint>),
-    /// All of the sender's keys in the range.
-    Keys(Vec<u64>),
-}
-
-/// One turn. The receiver answers if it has `statements` or a `postponed_key`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) struct NoticeRanges {
-    pub statements: Vec<(KeyRange, RangeStatement)>,
-    /// The receiver's listed keys that the sender lacks.
-    pub missing_keys: Vec<u64>,
-    /// The start of the lowest range that the sender describes only in a later turn.
-    pub postponed_key: Option<u64>,
-}
 
 /// What this side sends in one turn.
 pub(super) struct Turn {

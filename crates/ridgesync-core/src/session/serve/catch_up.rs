@@ -6,12 +6,12 @@ use super::memory::SelectionMemory;
 use super::plan::Plan;
 use super::repair_wait::CutLimit;
 use super::shared_transfer::{Membership, encode_transfer, send_transfer};
-use super::source::Source;
 use super::steps::StepSource;
 use super::transfer::{Receivers, TransferSource};
 use super::truncation::find_truncated_cut;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
+use crate::session::source::Source;
 use crate::session::wire::{CatchUp, Response, Transfer};
 use crate::{DotSet, ProtocolPath};
 

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 
-use super::source::Source;
 use crate::entry::split_bodies;
 use crate::session::channel::Channel;
 use crate::session::frames::EntryWriter;
+use crate::session::source::Source;
 use crate::session::wire::Response;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};

@@ -15,7 +15,6 @@ mod shared_transfer;
 mod short_chains;
 mod slices;
 mod snapshots;
-mod source;
 mod steps;
 mod transfer;
 mod truncation;
@@ -26,7 +25,6 @@ use std::ops::RangeBounds;
 
 use self::reply::Reply;
 use self::scheduler::LinkScheduler;
-pub(super) use self::source::Source;
 use self::upload_wait::CutUploads;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::{OutputQueue, SessionError};

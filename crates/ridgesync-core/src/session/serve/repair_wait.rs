@@ -15,7 +15,6 @@ use crate::codec::encode_dot_set;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryWriter, read_references};
 use crate::session::hub::RecentView;
-use crate::session::sets::Encoding;
 use crate::session::wire::{CatchUp, Message, Purpose, Response};
 use crate::store::StoreError;
 use crate::{Dot, DotSet, ProtocolPath};
@@ -138,7 +137,7 @@ impl RepairWait {
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         if self.writer.is_none() && !entries.is_empty() {
             inputs.hub.count_path(ProtocolPath::RepairsDivided);
-            let referenced = find_referenced_dots(request, &collect_unarchived_dots(peer), inputs, channel);
+            let referenced = find_referenced_dots(request, &collect_unarchived_dots(peer), inputs);
             self.writer = Some(EntryWriter::new(read_references(store, &referenced)?));
             responses.push(Response::References(encode_dot_set(&referenced, &DotSet::new())));
         } else if !entries.is_empty() {
@@ -222,10 +221,9 @@ pub fn find_referenced_dots(
     request: &CatchUp,
     peer_whole: &DotSet,
     Inputs { state, .. }: &Inputs<'_>,
-    channel: &Channel,
 ) -> DotSet {
     let allows_references = matches!(&request.purpose, Purpose::Active(active) if active.allows_dictionary);
-    if !allows_references || !state.role().is_archive() || channel.encoding != Encoding::Compact {
+    if !allows_references || !state.role().is_archive() {
         return DotSet::new();
     }
     let uploaded = request.from.intersection(peer_whole).intersection(state.whole());

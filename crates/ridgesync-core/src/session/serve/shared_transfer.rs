@@ -12,7 +12,6 @@ use crate::DotSet;
 use crate::codec::References;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::hub::{EncodedTransfer, RecentView, TransferGroup};
-use crate::session::sets::Encoding;
 use crate::session::wire::{CatchUp, Purpose, SharedSets, Transfer};
 use crate::store::StoreError;
 
@@ -45,7 +44,6 @@ impl Membership {
             && active.resumption.is_none()
             && active.crew_scope.is_empty()
             && request.covered == request.from
-            && channel.encoding == Encoding::Compact
             && channel.link.is_uplink();
         let inventory = peer.inventory.as_ref().filter(|_| is_shareable)?;
         // The requester has every entry whole that it does not know to be archived, and never evicts its own.

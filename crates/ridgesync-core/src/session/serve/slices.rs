@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::source::Source;
 use crate::session::channel::Channel;
 use crate::session::frames::{choose_bulk_length, encode_bulk_entries};
+use crate::session::source::Source;
 use crate::session::wire::{Response, Slices};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};

@@ -3,7 +3,6 @@
 use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::source::Source;
 use crate::codec::TransferContext;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
@@ -11,6 +10,7 @@ use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length}
 use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
 use crate::session::snapshot_hashes::SnapshotHasher;
+use crate::session::source::Source;
 use crate::session::streams::REPLACING_SNAPSHOTS;
 use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream};
 use crate::state::{BoardSource, Defect, Label, Piece, STORE_FORMAT_VERSION, SnapshotCut, State};

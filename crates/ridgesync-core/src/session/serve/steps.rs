@@ -3,7 +3,6 @@
 use super::couriers::{needs_whole_entries, restore_whole_entries};
 use super::memory::get_max_relay_length;
 use super::plan::{Plan, Selection};
-use super::source::Source;
 use super::transfer::{collect_boards, read_entries};
 use crate::codec::SenderDictionary;
 use crate::session::channel::{Channel, Peer, create_stream_context};
@@ -13,6 +12,7 @@ use crate::session::frames::{
 };
 use crate::session::history::{EntryHeader, History};
 use crate::session::sets::encode_heads;
+use crate::session::source::Source;
 use crate::session::wire::{Frame, Response, Step, Steps};
 use crate::store::{StoreError, StoreReader};
 use crate::types::board_set::BoardFilter;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use super::memory::SelectionMemory;
 use super::plan::{Plan, Selection};
 use super::repair_wait::find_referenced_dots;
-use super::source::Source;
 use crate::codec::{
     Lexicon, PieceSplitter, References, SlotPosition, TransferContext, TransferDictionary, encode_dot_set,
 };
@@ -18,6 +17,7 @@ use crate::session::frames::{
 };
 use crate::session::hub::EncodedTransfer;
 use crate::session::sets::encode_heads;
+use crate::session::source::Source;
 use crate::session::wire::{Frame, Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
 use crate::types::board_set::BoardFilter;
@@ -132,7 +132,7 @@ impl TransferSource {
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         // An archive's whole entries are mostly repairs of the conflicts that the requester's upload has caused.
         let referenced = match header.uses_dictionary && matches!(receivers, Receivers::Requester) {
-            true => find_referenced_dots(plan.request, &plan.peer_whole, &plan.inputs, channel),
+            true => find_referenced_dots(plan.request, &plan.peer_whole, &plan.inputs),
             false => DotSet::new(),
         };
         header.referenced_dots = encode_dot_set(&referenced, &DotSet::new());

@@ -7,8 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::coding::{Encoding, decode_counts, encode_counts};
 use crate::causality::select_prefix_by_stamp;
+use crate::codec::{decode_device_counts, encode_device_counts};
 use crate::dot_set::{DeviceCounts, get_bucket};
 use crate::session::wire::{Base, BaselineSets, Mismatch};
 use crate::state::State;
@@ -100,11 +100,11 @@ impl Proposer {
     }
 
     /// The message, and the sets that the tables start with if it is accepted.
-    pub fn propose_base(&self, encoding: Encoding) -> (Base, Baseline<DotSet>) {
+    pub fn propose_base(&self) -> (Base, Baseline<DotSet>) {
         let Baseline { cut: counts, scope, directory } = self.baseline.clone().unwrap_or_default().1;
         let base = Base {
             baseline: self.baseline.as_ref().map(|(owner, baseline)| (*owner, baseline.compute_id())),
-            counts: encode_counts(&self.cut.count_by_device(), &counts, encoding),
+            counts: encode_device_counts(&self.cut.count_by_device(), &counts),
             hash: self.cut.compute_hash().to_le_bytes(),
         };
         (base, Baseline { cut: self.cut.clone(), scope, directory })
@@ -112,15 +112,11 @@ impl Proposer {
 
     /// Chooses the next proposal: without the baseline; then the part that the listener has too; then no cut. Returns
     /// false if the rejected one had nothing left to omit.
-    pub fn record_rejection(
-        &mut self,
-        mismatch: Option<&Mismatch>,
-        encoding: Encoding,
-    ) -> Result<bool, DecodeError> {
+    pub fn record_rejection(&mut self, mismatch: Option<&Mismatch>) -> Result<bool, DecodeError> {
         let Some(mismatch) = mismatch else { return Ok(self.baseline.take().is_some()) };
         let has_cut = !self.cut.is_empty();
         let common =
-            self.cut.select_prefix(&decode_counts(&mismatch.counts, &self.cut.count_by_device(), encoding)?);
+            self.cut.select_prefix(&decode_device_counts(&mismatch.counts, &self.cut.count_by_device())?);
         let hashes = shorten_hashes(&common);
         self.mismatch_count += 1;
         self.cut = common.filter_devices(|device| {
@@ -136,7 +132,6 @@ pub fn resolve_base(
     base: &Base,
     state: &State,
     store: &dyn StoreReader,
-    encoding: Encoding,
 ) -> Result<Result<Baseline<DotSet>, Option<Mismatch>>, DecodeError> {
     let find_baseline = |(owner, id)| {
         Baseline::load_all(store, owner).into_iter().find(|baseline| baseline.compute_id() == id)
@@ -146,7 +141,7 @@ pub fn resolve_base(
     else {
         return Ok(Err(None));
     };
-    let (counts, known) = (decode_counts(&base.counts, &reference, encoding)?, state.collect_known_dots());
+    let (counts, known) = (decode_device_counts(&base.counts, &reference)?, state.collect_known_dots());
     let has_hash = |cut: &DotSet| cut.compute_hash().to_le_bytes() == base.hash;
     let by_id = known.select_prefix(&counts);
     // The ids of the writers of releases before 0.4 do not ascend by age.
@@ -155,7 +150,7 @@ pub fn resolve_base(
         .filter(has_hash)
         .or_else(|| state.role().is_archive().then(order_by_stamp).filter(has_hash));
     Ok(cut.map(|cut| Baseline { cut, scope, directory }).ok_or_else(|| {
-        let counts = encode_counts(&by_id.count_by_device(), &counts, encoding);
+        let counts = encode_device_counts(&by_id.count_by_device(), &counts);
         // Listing the writers of a few devices is shorter than the hashes.
         let bucket_hashes =
             if by_id.count_ranges() > MIN_HASHED_RANGE_COUNT { shorten_hashes(&by_id) } else { Vec::new() };

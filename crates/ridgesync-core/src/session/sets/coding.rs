@@ -1,14 +1,10 @@
-//! The encodings of sets: the negotiated codec's, and the plain one that every release understands.
+//! The encodings of sets: the codec's, and a plain one for bundles and short sets.
 //!
 //! A plain set is two lists of ranges: those added to the reference, and those removed from it. A list is a varint
 //! count and three varints for each range: the distance from the previous range's key modulo 2^64, the first value and the number
 //! of further values. The key of a range of dots is its writer, and that of a board its id.
 
-use crate::codec::{
-    decode_board_set, decode_device_counts, decode_dot_set, encode_board_set, encode_device_counts,
-    encode_dot_set,
-};
-use crate::dot_set::DeviceCounts;
+use crate::codec::{decode_board_set, decode_dot_set, encode_board_set, encode_dot_set};
 use crate::varint::{Reader, write_varint};
 use crate::{BoardId, BoardSet, DecodeError, DeviceId, Dot, DotRange, DotSet, WriterId};
 
@@ -124,29 +120,6 @@ impl WireSet for BoardSet {
     }
 }
 
-/// Plain counts are one list, with a device as the key and its count as the first value.
-pub fn encode_counts(counts: &DeviceCounts, reference: &DeviceCounts, encoding: Encoding) -> Vec<u8> {
-    if encoding == Encoding::Compact {
-        return encode_device_counts(counts, reference);
-    }
-    let mut output = Vec::new();
-    write_rows(&mut output, counts.iter().map(|(device, count)| (device.0.into(), count, 0)));
-    output
-}
-
-pub fn decode_counts(
-    bytes: &[u8],
-    reference: &DeviceCounts,
-    encoding: Encoding,
-) -> Result<DeviceCounts, DecodeError> {
-    if encoding == Encoding::Compact {
-        return decode_device_counts(bytes, reference);
-    }
-    let rows = read_rows(&mut Reader::new(bytes))?.into_iter();
-    let counts = rows.map(|(device, count, _)| Some((DeviceId(u32::try_from(device).ok()?), count)));
-    counts.collect::<Option<_>>().ok_or(DecodeError::Malformed("plain counts name a device above 32 bits"))
-}
-
 /// Codes the vector `heads`, a subset of the vector `cut`. For each head, the varints are the distance from the
 /// previous head's device, the index of its writer from the device's last, and its distance from the cut.
 pub fn encode_heads(heads: &DotSet, cut: &DotSet) -> Vec<u8> {
@@ -256,9 +229,6 @@ mod tests {
             let (boards, other_boards): (BoardSet, BoardSet) = (list_boards(&dots), list_boards(&reference));
             let bytes = boards.encode(&other_boards, Encoding::Plain);
             prop_assert_eq!(BoardSet::decode(&bytes, &other_boards, Encoding::Plain), Ok(boards));
-            let (counts, empty) = (dots.count_by_device(), DeviceCounts::default());
-            let bytes = encode_counts(&counts, &empty, Encoding::Plain);
-            prop_assert_eq!(decode_counts(&bytes, &empty, Encoding::Plain), Ok(counts));
         }
 
         #[test]

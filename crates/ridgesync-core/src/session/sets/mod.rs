@@ -20,7 +20,6 @@ const PART_COUNT_DIVISOR: usize = 8;
 pub(super) struct Sets {
     dots: SetTable<DotSet>,
     boards: SetTable<BoardSet>,
-    encoding: Encoding,
     /// See [`Tuning::max_set_range_count`](crate::Tuning::max_set_range_count).
     max_range_count: usize,
     /// The union of the parts that the peer has sent of its next dot set.
@@ -31,11 +30,10 @@ pub(super) struct Sets {
 }
 
 impl Sets {
-    pub fn new(base: &Baseline<DotSet>, encoding: Encoding, max_range_count: usize) -> Self {
+    pub fn new(base: &Baseline<DotSet>, max_range_count: usize) -> Self {
         Self {
             dots: SetTable::new(&[&base.cut]),
             boards: SetTable::new(&[&base.scope, &base.directory]),
-            encoding,
             max_range_count,
             parts: DotSet::new(),
             has_sent_parts: false,
@@ -71,21 +69,21 @@ impl Sets {
     }
 
     pub fn receive_dots(&mut self, code: &SetCode) -> Result<(), SessionError> {
-        let dots = self.dots.push_received(code, &std::mem::take(&mut self.parts), self.encoding)?;
+        let dots = self.dots.push_received(code, &std::mem::take(&mut self.parts))?;
         dots.use_table(&self.writer_table);
         Ok(())
     }
 
     /// Returns the dots of the part.
     pub fn receive_dots_part(&mut self, bytes: &[u8]) -> Result<DotSet, DecodeError> {
-        let mut part = DotSet::decode(bytes, &DotSet::new(), self.encoding)?;
+        let mut part = DotSet::decode(bytes, &DotSet::new(), Encoding::Compact)?;
         part.use_table(&self.writer_table);
         self.parts = self.parts.union(&part);
         Ok(part)
     }
 
     pub fn receive_boards(&mut self, code: &SetCode) -> Result<(), SessionError> {
-        self.boards.push_received(code, &BoardSet::default(), self.encoding).map(drop)
+        self.boards.push_received(code, &BoardSet::default()).map(drop)
     }
 
     pub fn record_ack(&mut self, acked_bytes: u64) {
@@ -108,7 +106,7 @@ impl Exporter<'_> {
             range_count += count;
             if range_count >= self.sets.max_range_count / PART_COUNT_DIVISOR || devices.peek().is_none() {
                 let part = added.filter_devices(|other| (first_device..=device).contains(&other));
-                write_frame(self.output, &Message::DotsPart(part.encode(&DotSet::new(), self.sets.encoding)));
+                write_frame(self.output, &Message::DotsPart(part.encode(&DotSet::new(), Encoding::Compact)));
                 (first_device, range_count) = (DeviceId(device.0.saturating_add(1)), 0);
             }
         }
@@ -132,7 +130,7 @@ impl SetVisitor for Exporter<'_> {
                 self.write_parts(&added);
                 reference = reference.union(&added);
             }
-            let difference = dots.encode(&reference, self.sets.encoding);
+            let difference = dots.encode(&reference, Encoding::Compact);
             write_frame(self.output, &Message::Dots(SetCode { reference_id, difference }));
             self.sets.dots.push_sent(dots.set.clone())
         });
@@ -145,7 +143,7 @@ impl SetVisitor for Exporter<'_> {
     fn visit_boards(&mut self, boards: &mut SetRef<BoardSet>) {
         boards.id = self.sets.boards.find_id(boards).unwrap_or_else(|| {
             let (reference_id, reference) = self.sets.boards.find_nearest(boards);
-            let difference = boards.encode(&reference, self.sets.encoding);
+            let difference = boards.encode(&reference, Encoding::Compact);
             write_frame(self.output, &Message::Boards(SetCode { reference_id, difference }));
             self.sets.boards.push_sent(boards.set.clone())
         });
@@ -198,7 +196,7 @@ mod tests {
             DotSet::from_prefixes((0..DEVICE_COUNT).map(|device| Dot::new(create_writer(device), sequence)))
         };
         let send_cut = |cut: DotSet| {
-            let mut sets = Sets::new(&Baseline { cut, ..Baseline::default() }, Encoding::Compact, 1_000);
+            let mut sets = Sets::new(&Baseline { cut, ..Baseline::default() }, 1_000);
             let (inventory, mut output) =
                 (Inventory { archived: create_cut(30).into(), ..Inventory::default() }, Vec::new());
             sets.write_message(Message::Inventory(inventory), &mut output, 0);

@@ -97,18 +97,13 @@ impl<Set: WireSet> SetTable<Set> {
     }
 
     /// Adds a set of the peer, and returns it. `parts` joins its reference.
-    pub fn push_received(
-        &mut self,
-        code: &SetCode,
-        parts: &Set,
-        encoding: Encoding,
-    ) -> Result<&mut Set, SessionError> {
+    pub fn push_received(&mut self, code: &SetCode, parts: &Set) -> Result<&mut Set, SessionError> {
         let reference = self.get_set(code.reference_id)?.join(parts);
         // No message has this many sets.
         if self.received.rows.len() >= 8 * SET_COUNT {
             return Err(SessionError::Unexpected { message: "a set", circumstance: "with the table full" });
         }
-        self.received.push(Set::decode(&code.difference, &reference, encoding)?);
+        self.received.push(Set::decode(&code.difference, &reference, Encoding::Compact)?);
         Ok(&mut self.received.rows.last_mut().expect("a row was just added").set)
     }
 

@@ -1,20 +1,26 @@
 //! The messages of a session, and their envelope.
 //!
 //! A frame is a LEB128 length and one [`Message`] in postcard encoding, which starts with the index of its variant.
-//! This format is frozen: a later release may append variants to `Message` and fields to the end of a message.
-//! A receiver skips both. It sends any other new content only to a peer whose [`Hello::features`] has its bit.
+//! Each exchange has one variant, whose own messages are in a submodule.
+
+pub mod alerts;
+pub mod attachments;
+pub mod bounds;
+pub mod fallback;
+pub mod lexicons;
+pub mod notices;
 
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
 
-use super::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
-use super::attachments::AttachmentMessage;
-use super::bounds::RowsMessage;
-use super::fallback::FallbackMessage;
-use super::lexicons::LexiconMessage;
+use self::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
+use self::attachments::AttachmentMessage;
+use self::bounds::RowsMessage;
+use self::fallback::FallbackMessage;
+use self::lexicons::LexiconMessage;
+use self::notices::NoticeRanges;
 use super::link::DeclaredClass;
-use super::notices::NoticeRanges;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
 use crate::items::stamp_bounds::BoundsChange;
@@ -23,17 +29,14 @@ use crate::types::serialization::serialize;
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
-/// The version of the envelope and of the plain encoding. Hosts compare it before they start a session.
-pub const PROTOCOL_VERSION: u32 = 7;
+/// The version of all messages and encodings. Hosts compare it before they start a session.
+pub const PROTOCOL_VERSION: u32 = 8;
 
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// A frame without a message, which the receiver skips.
 pub(super) const KEEP_ALIVE_FRAME: [u8; 1] = [0];
-
-/// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 47;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -132,7 +135,7 @@ pub(super) enum Message {
     AlertScope(ScopeStatement),
     /// Needs no base.
     Attachments(AttachmentMessage),
-    /// Needs no base. Only devices with the same codec send it.
+    /// Needs no base.
     Lexicon(LexiconMessage),
     /// The sender, or a relay on each of its live paths to an archive, carries no history of a cut with this many entries.
     RelayFloor(u64),
@@ -150,8 +153,6 @@ pub(super) enum Message {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {
-    /// One bit for each extension that the sender understands. Protocol 6 defines none yet.
-    pub features: u64,
     /// Whether the sender accepts relay data, and whether that includes all archived history on an uplink.
     pub relay: bool,
     pub is_courier: bool,
@@ -320,9 +321,9 @@ pub(super) enum Phase {
 /// Entries, or slots of a difference.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Frame {
-    /// In the stateless encoding that every release understands.
+    /// In the stateless encoding.
     Bulk(#[serde(with = "serde_bytes")] Vec<u8>),
-    /// From an encoder of the negotiated codec, whose models persist through a response.
+    /// From an encoder whose models persist through a response.
     Compact(#[serde(with = "serde_bytes")] Vec<u8>),
 }
 
@@ -689,7 +690,7 @@ pub(super) fn write_frame(output: &mut Vec<u8>, message: &Message) {
     write_prefixed(output, &serialize(message));
 }
 
-/// Splits complete frames off `input` up to the first with a message of a known kind, and returns that.
+/// Splits complete frames off `input` up to the first with a message, and returns that.
 pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeError> {
     while input.len() >= 4 || input.iter().any(|byte| byte & 0x80 == 0) {
         let mut reader = Reader::new(input);
@@ -697,7 +698,7 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
         DecodeError::check_limit("the frame length", length, MAX_FRAME_LENGTH as u64)?;
         let Ok(bytes) = reader.read_bytes(length as usize) else { break };
         *input = reader.remaining;
-        if !bytes.is_empty() && Reader::new(bytes).read_varint()? < MESSAGE_KIND_COUNT {
+        if !bytes.is_empty() {
             return deserialize(bytes).map(Some);
         }
     }

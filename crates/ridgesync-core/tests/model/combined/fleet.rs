@@ -77,14 +77,7 @@ impl Fleet {
         let config = ReplicaConfig::new(DeviceId(index as u32), index < self.plan.archive_count, seed);
         let (replica, hub) = (Replica::open(config, MemoryStore::new()).unwrap(), Hub::default());
         let observed = Transactions::new();
-        self.network.devices.push(Device {
-            has_codec: true,
-            config,
-            replica,
-            hub,
-            observed,
-            clock_offset_s: 0,
-        });
+        self.network.devices.push(Device { config, replica, hub, observed, clock_offset_s: 0 });
         self.disks.push(Disk::default());
         index
     }

@@ -11,10 +11,10 @@ use crate::items::bound_rows::{Row, TaskHash};
 use crate::items::stamp_bounds::StampBounds;
 use crate::session::channel::Inputs;
 use crate::session::config::SessionError;
-use crate::session::wire::SetRef;
+use crate::session::wire::bounds::{Bucket, RowsMessage, RowsOffer};
 use crate::store::peer_cache::CacheKey;
 use crate::types::serialization::serialize;
-use crate::{Delivery, DotSet, Stamp};
+use crate::{Delivery, DotSet};
 
 /// An offer cannot resume, so its digests take at most 2 KiB.
 const MAX_BUCKET_COUNT: usize = 256;
@@ -25,33 +25,6 @@ const WINDOW_ROW_COUNT: usize = 1_024;
 
 /// After this many consecutive downloads that found no fewer buckets missing, a device declines as many offers.
 const MAX_STALLED_COUNT: u32 = 4;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) enum RowsMessage {
-    Offer(RowsOffer),
-    /// The indexes of buckets.
-    Request(Vec<u8>),
-    /// The next requested bucket.
-    Bucket(Bucket),
-    /// Ends the transfer. The next statement is a change of the offered rows.
-    Accepted,
-    /// Ends the transfer. The next statement has a floor in place of most rows.
-    Declined,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) struct RowsOffer {
-    /// The entries that the rows and the floor bound.
-    pub cut: SetRef<DotSet>,
-    pub floor: Stamp,
-    pub row_count: u32,
-    /// Eight bytes for each bucket.
-    pub digests: Vec<[u8; 8]>,
-}
-
-/// The tasks in one range of hashes, grouped by their rows. Both levels ascend.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(in crate::session) struct Bucket(pub Vec<(Row, Vec<TaskHash>)>);
 
 /// The receiver's side of a transfer.
 pub(super) struct RowsDownload {

@@ -2,17 +2,17 @@
 //!
 //! They precede each message that names archived entries, so they also hold after an interrupted response.
 
-pub(super) mod buckets;
+mod buckets;
 
 use std::collections::VecDeque;
 
-pub(super) use self::buckets::RowsMessage;
-use self::buckets::{Bucket, RowsDownload, RowsOffer, has_cached_download, list_cache_removals};
-use super::channel::{Channel, Inputs, Peer};
-use super::config::SessionError;
-use super::hub::Registration;
-use super::wire::Message;
+use self::buckets::{RowsDownload, has_cached_download, list_cache_removals};
+use super::{Channel, Inputs, Peer};
 use crate::items::stamp_bounds::{BoundedCut, BoundsChange, MAX_ROW_COUNT, StampBounds};
+use crate::session::config::SessionError;
+use crate::session::hub::Registration;
+use crate::session::wire::Message;
+use crate::session::wire::bounds::{Bucket, RowsMessage, RowsOffer};
 use crate::state::{ArchiveTime, State};
 use crate::store::StoreReader;
 use crate::{Delivery, DotSet, Stamp};
@@ -28,7 +28,7 @@ const BUCKET_WRITE_LENGTH: usize = 1 << 10;
 
 /// The bounds that each side has told the other.
 #[derive(Default)]
-pub(super) struct BoundsExchange {
+pub struct BoundsExchange {
     sent: Option<StatedBounds>,
     received: Option<StatedBounds>,
     /// The union of the archived cuts in the peer's messages.
@@ -309,7 +309,7 @@ impl Channel {
 
 /// The bounds that this device knows. An archive needs those of its peers only for the archived entries that it lacks. It has rows
 /// for those that are ahead of `earlier_s`, which is at most its own `wall_s`.
-pub(super) fn collect_bounds(
+pub fn collect_bounds(
     state: &State,
     store: &dyn StoreReader,
     hub: &Registration,

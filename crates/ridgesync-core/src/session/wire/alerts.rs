@@ -1,8 +1,8 @@
-//! The messages about alerts. They are part of the frozen wire format.
+//! The messages about alerts.
 
 use serde::{Deserialize, Serialize};
 
-use crate::session::wire::SetRef;
+use super::SetRef;
 use crate::{AlertId, BoardSet};
 
 /// A part of the sender's log that the receiver follows with a position and a scope of its own.

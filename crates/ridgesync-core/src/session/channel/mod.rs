@@ -1,19 +1,24 @@
 //! What the components of a session share: its inputs for one call, what it knows of the peer, and its outputs.
 
+mod bounds;
+mod lexicons;
+mod postponed_notices;
+
 use std::sync::Arc;
 
 use foldhash::HashSet;
 
-use super::bounds::BoundsExchange;
+use self::bounds::BoundsExchange;
+pub(super) use self::bounds::collect_bounds;
+use self::lexicons::SessionLexicons;
+use self::postponed_notices::PostponedNotices;
 use super::clocks::ClockReadings;
 use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
 use super::config::{Progress, SessionConfig};
 use super::hub::Registration;
-use super::lexicons::SessionLexicons;
 use super::lifecycle::Lifecycle;
 use super::link::Link;
-use super::notices::PostponedNotices;
-use super::sets::{Baseline, Encoding, Sets};
+use super::sets::{Baseline, Sets};
 use super::wire::{Hello, Inventory, Message};
 use super::work::{Work, WorkPermit};
 use crate::codec::{Lexicon, References, StreamContext};
@@ -119,7 +124,6 @@ pub(super) struct Channel {
     pub postponed_notices: PostponedNotices,
     /// Whether `sets` has been given a writer table.
     has_table: bool,
-    pub encoding: Encoding,
     pub codec: Arc<dyn EntryCodec>,
     pub lexicons: SessionLexicons,
     /// What both sides know before a stream of whole entries: the cut and the scope of the base.
@@ -146,16 +150,15 @@ pub(super) struct Channel {
 }
 
 impl Channel {
-    pub fn new(link: Link, encoding: Encoding, codec: Arc<dyn EntryCodec>) -> Self {
+    pub fn new(link: Link, codec: Arc<dyn EntryCodec>) -> Self {
         Self {
             link,
             lifecycle: Lifecycle::default(),
-            sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
+            sets: Sets::new(&Baseline::default(), usize::MAX),
             clocks: ClockReadings::default(),
             bounds: BoundsExchange::default(),
             postponed_notices: PostponedNotices::default(),
             has_table: false,
-            encoding,
             codec,
             lexicons: SessionLexicons::default(),
             entry_context: Default::default(),
@@ -175,7 +178,7 @@ impl Channel {
 
     /// Starts the set tables with `base`.
     pub fn start_sets(&mut self, base: Baseline<DotSet>, tuning: &Tuning) {
-        self.sets = Sets::new(&base, self.encoding, tuning.max_set_range_count);
+        self.sets = Sets::new(&base, tuning.max_set_range_count);
         self.has_table = false;
         self.entry_context = (base.cut, base.scope);
         self.known_directory = base.directory;
