@@ -105,7 +105,7 @@ pub(super) fn decompress(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
 }
 
 /// Memory follows the bytes that actually decompress, not the length that the frame claims.
-pub(super) fn decompress_up_to(compressed: &[u8], max_length: usize) -> Option<Vec<u8>> {
+pub(crate) fn decompress_up_to(compressed: &[u8], max_length: usize) -> Option<Vec<u8>> {
     let mut plain = Vec::with_capacity(compressed.len().saturating_mul(4).min(MAX_BULK_LENGTH));
     let result = zstd::Decoder::with_buffer(compressed).and_then(|mut decoder| {
         decoder.window_log_max(MAX_WINDOW_BITS)?;

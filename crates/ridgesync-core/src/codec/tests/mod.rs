@@ -1,9 +1,9 @@
 //! Round trips and malformed input for the models, encoders and decoders.
 
 mod differences;
-mod history;
+pub(crate) mod history;
 mod lexicons;
-mod malformed;
+pub(crate) mod malformed;
 mod models;
 mod references;
 mod repairs;

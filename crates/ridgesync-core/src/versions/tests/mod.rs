@@ -1,0 +1,6 @@
+//! The store against the boards at each epoch, and the round trips of deltas.
+
+mod chain;
+mod malformed;
+mod round_trips;
+mod store;
