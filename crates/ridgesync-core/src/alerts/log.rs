@@ -9,7 +9,6 @@ use serde::{Deserialize, Serialize};
 use super::batch::ThreadPart;
 use super::eviction::LIFETIME_S;
 use super::{AlertBatch, AlertId, Content, MAX_BURST_COUNT, RecordKey, SEND_INTERVAL_S};
-use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, DeviceId, Scope};
 
 /// A position from before this many runs counts as unknown.
@@ -38,48 +37,43 @@ pub(crate) struct Record {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Thread {
-    id: AlertId,
+    pub id: AlertId,
     /// `None` while only acknowledgements have arrived.
-    content: Option<Arc<Content>>,
+    pub content: Option<Arc<Content>>,
     /// The latest time on the log's clock at which the alert can have been sent.
-    origin_s: i64,
+    pub origin_s: i64,
     /// Ascending by position, and not empty.
-    records: Vec<Record>,
+    pub records: Vec<Record>,
     /// Whether the alert has arrived before its `sent_at_s`, by this device's clock.
-    #[serde(deserialize_with = "read_added_field")]
-    is_postdated: bool,
+    pub is_postdated: bool,
 }
 
 /// Cloning is O(1).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AlertLog {
     /// By the position of the last record.
-    threads: OrdMap<u32, Arc<Thread>>,
-    last_positions: OrdMap<AlertId, u32>,
-    record_count: usize,
-    names: OrdMap<DeviceId, Arc<str>>,
+    pub threads: OrdMap<u32, Arc<Thread>>,
+    pub last_positions: OrdMap<AlertId, u32>,
+    pub record_count: usize,
+    pub names: OrdMap<DeviceId, Arc<str>>,
     /// The threads that must not return, each with the time of its removal.
-    tombstones: OrdMap<AlertId, u64>,
+    pub tombstones: OrdMap<AlertId, u64>,
     /// The boards of those of `tombstones` that were evicted. They may return after a join.
-    #[serde(deserialize_with = "read_added_field")]
-    evicted_threads: OrdMap<AlertId, BoardSet>,
+    pub evicted_threads: OrdMap<AlertId, BoardSet>,
     /// The threads that were evicted before their alerts arrived, each with the time of its removal.
-    #[serde(deserialize_with = "read_added_field")]
-    evicted_acks: OrdMap<AlertId, u64>,
+    pub evicted_acks: OrdMap<AlertId, u64>,
     /// The number of removals of a thread that may return, and for each of their boards the number of the latest.
-    #[serde(deserialize_with = "read_added_field")]
-    eviction_count: u32,
-    #[serde(deserialize_with = "read_added_field")]
-    evicted_boards: OrdMap<BoardId, u32>,
+    pub eviction_count: u32,
+    pub evicted_boards: OrdMap<BoardId, u32>,
     /// The last position of each run that has written, oldest first.
-    runs: Vector<LogPosition>,
+    pub runs: Vector<LogPosition>,
     /// The seconds for which the device has been running with alerts. It misses some, and never counts too many.
-    clock_s: u64,
+    pub clock_s: u64,
     /// A reading of the host's monotonic clock in this run, and `clock_s` at that instant.
     #[serde(skip)]
-    clock_reference: Option<(u64, u64)>,
+    pub clock_reference: Option<(u64, u64)>,
     /// The time at which the device may send a whole burst again.
-    burst_restored_s: u64,
+    pub burst_restored_s: u64,
 }
 
 /// The only way in which a log changes.

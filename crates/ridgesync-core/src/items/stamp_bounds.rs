@@ -6,13 +6,12 @@ use std::cmp::Reverse;
 use std::ops::RangeInclusive;
 
 use imbl::OrdMap;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use super::bound_rows::{RegisterHash, Row, TaskHash};
 use super::reserved_names::Target;
 use super::{Birth, BoardMap, Content, Effect, ItemKey, Location, TaskRegister, find_wall_s, parse_slice};
 use crate::store::{StoreError, StoreReader};
-use crate::types::released_format::{read_added_field, read_changed_field};
 use crate::{BoardId, DotRange, DotSet, EntryRef, Stamp};
 
 /// The most rows that a device states. The floor rises in place of lower ones.
@@ -28,25 +27,21 @@ const MAX_SCANNED_COUNT: usize = 1 << 18;
 /// One bound for all tasks, and greater ones for some registers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StampBounds {
-    floor: Stamp,
+    pub(crate) floor: Stamp,
     /// Each bound exceeds `floor`.
-    #[serde(deserialize_with = "read_rows")]
-    rows: OrdMap<TaskHash, Row>,
+    pub(crate) rows: OrdMap<TaskHash, Row>,
     /// The latest stamp that any device is known to have had before its upgrade: see [`Stamp::raise_to_released_position`].
-    released: Stamp,
+    pub(crate) released: Stamp,
     /// Whether an archive has shown exactly the cut of these bounds. Then the board of each task has all its stamps in that cut.
-    #[serde(deserialize_with = "read_added_field")]
-    is_repaired: bool,
+    pub(crate) is_repaired: bool,
 }
 
 /// The difference between two [`StampBounds`]: the rows that differ, and the other members of the later.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BoundsChange {
     pub floor: Stamp,
-    #[serde(deserialize_with = "read_rows")]
     pub rows: Vec<(TaskHash, Row)>,
     pub released: Stamp,
-    #[serde(deserialize_with = "read_added_field")]
     pub is_repaired: bool,
 }
 
@@ -332,15 +327,6 @@ fn list_versions<'a>(
     fields.chain(locations.iter().map(|key| (Target::Location, key.stamp)))
 }
 
-/// Format 6 has one stamp for the hash of each id.
-fn read_rows<'de, D: Deserializer<'de>, T: Deserialize<'de> + FromIterator<(TaskHash, Row)>>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    read_changed_field(deserializer, |rows: Vec<(u32, Stamp)>| {
-        rows.into_iter().map(|(id, stamp)| (TaskHash::from_id_hash(id), Row::from_stamp(stamp))).collect()
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -367,18 +353,6 @@ mod tests {
             }
             bounds
         })
-    }
-
-    #[test]
-    fn a_row_of_format_6_bounds_every_register_of_every_task_with_its_id() {
-        let (floor, future) = (Stamp::from_seconds(5), Stamp::from_seconds(9));
-        let rows = OrdMap::unit(xxhash_rust::xxh3::xxh3_64(b"a") as u32, future);
-        let bytes = crate::types::serialization::serialize(&(floor, rows, Stamp::ZERO));
-        let bounds: StampBounds =
-            crate::types::released_format::decode_released(|| postcard::from_bytes(&bytes)).unwrap();
-        for register in list_registers() {
-            assert_eq!(bounds.get_bound(register), if register.key.id == b"a" { future } else { floor });
-        }
     }
 
     proptest! {

@@ -41,7 +41,7 @@ use self::returned_entries::record_returned_dots;
 use self::staging::Staging;
 use self::staging::author::Author;
 use self::tasks::Tasks;
-use crate::migration::load_state;
+use crate::legacy::load_state;
 use crate::state::{RunId, Settings, State};
 use crate::store::{Store, StoreError};
 use crate::{Change, DeviceId, DotRange, DotSet, Tuning, View};

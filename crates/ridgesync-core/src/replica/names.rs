@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::staging::Staging;
 use crate::items::BoardUpdate;
-use crate::migration::convert_labels;
+use crate::legacy::convert_labels;
 use crate::state::{DirectoryEvent, Label, NameOrigin};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Change, DotSet, Entry, EntryRef};

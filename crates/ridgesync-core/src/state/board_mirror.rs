@@ -19,7 +19,6 @@ use super::{
 use crate::items::stamp_bounds::BoundsChange;
 use crate::items::{Birth, BoardState, Slot};
 use crate::store::StoreError;
-use crate::types::released_format::decode_released;
 use crate::types::serialization::{compute_hash, serialize};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice};
 
@@ -33,7 +32,7 @@ const BOTH_CUTS: usize = 2;
 /// several formats.
 const RECORD_PREFIX: u8 = 0x80 | STORE_FORMAT_VERSION as u8;
 
-/// The same for format 6.
+/// The same for format 6, the first with a prefix.
 const FORMAT_6_PREFIX: u8 = 0x80 | 6;
 
 /// `End` must stay first. The variant order is part of the disk format.
@@ -92,11 +91,11 @@ impl Record<'_> {
 
 /// Whether `record` is the last of an update.
 pub(crate) fn is_update_end(record: &[u8]) -> bool {
-    matches!(record, [RECORD_PREFIX | FORMAT_6_PREFIX, 0, ..] | [0, ..])
+    matches!(record, [FORMAT_6_PREFIX..=RECORD_PREFIX, 0, ..] | [0, ..])
 }
 
 /// The state after the last whole update of `records`. `None` if there is none, or a record is malformed. `convert` gives the
-/// record, if any, that stands for one of format 5.
+/// record, if any, that stands for one of a released format.
 pub(crate) fn decode_updates<'a>(
     records: &[&'a [u8]],
     convert: impl Fn(&'a [u8], &mut ReleasedLabels) -> Result<Option<Record<'a>>, StoreError>,
@@ -105,8 +104,7 @@ pub(crate) fn decode_updates<'a>(
     for record in &records[..=records.iter().rposition(|record| is_update_end(record))?] {
         let record = match record {
             [RECORD_PREFIX, bytes @ ..] => Some(postcard::from_bytes(bytes).ok()?),
-            [FORMAT_6_PREFIX, bytes @ ..] => Some(decode_released(|| postcard::from_bytes(bytes)).ok()?),
-            bytes => decode_released(|| convert(bytes, &mut decoder.image.released_labels)).ok()?,
+            bytes => convert(bytes, &mut decoder.image.released_labels).ok()?,
         };
         record.into_iter().try_for_each(|record| decoder.apply_record(record))?;
     }

@@ -8,11 +8,13 @@ use super::directory::Labels;
 use super::replica_set::Closings;
 use super::visibility::DetachedCommits;
 use super::{
-    ArchiveTime, CopyHolders, Counters, Coverage, Custody, Directory, ForeignWrites, Freshness, KnownCut,
-    Lag, LogIndex, Neighborhood, Notices, Persistence, Piece, Relay, ReleasedLabels, RemoteIndex,
-    RepairSchedule, Replacements, ReplicaSet, Retention, RetentionClock, Role, Settings, SnapshotCut,
-    Snapshots, State, StateTransfer, StoredReport, Transfers, Visibility,
+    ArchiveTime, CopyHolders, Counters, Coverage, Custody, Directory, Fallback, ForeignWrites, Freshness,
+    KnownCut, Lag, LogIndex, MoveCheckScope, Neighborhood, Notices, Persistence, Piece, Relay,
+    ReleasedLabels, RemoteIndex, RepairSchedule, Replacements, ReplicaSet, Retention, RetentionClock, Role,
+    Settings, SnapshotCut, Snapshots, State, StateTransfer, StoredReport, Transfers, UnlistedTransactions,
+    Visibility,
 };
+use crate::alerts::AlertLog;
 use crate::items::BoardMap;
 use crate::items::stamp_bounds::BoundedCut;
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, Notice, SignedNotice, Stamp};
@@ -27,6 +29,7 @@ pub(crate) struct StateImage {
 
     pub whole: DotSet,
     pub coverage: Coverage,
+    pub unindexed_requests: DotSet,
 
     pub known_cuts: Vec<KnownCut>,
     pub known_dots: DotSet,
@@ -42,6 +45,8 @@ pub(crate) struct StateImage {
     pub cut_before_lowering: Cut,
     pub recovered_transactions: DotSet,
     pub detached: DetachedCommits,
+    pub unlisted_transactions: UnlistedTransactions,
+    pub foreign_written_boards: BoardSet,
 
     pub active: BoardSet,
     pub joining: BoardSet,
@@ -57,10 +62,12 @@ pub(crate) struct StateImage {
     pub snapshot_cuts: OrdMap<u64, SnapshotCut>,
     pub staged: OrdMap<BoardId, Vec<Piece>>,
     pub retained: OrdMap<BoardId, Piece>,
+    pub rejected_dots: Option<DotSet>,
     pub transfer: Option<Arc<StateTransfer>>,
     pub lost_transfer_count: u32,
     pub replacements: Replacements,
     pub repair_deadlines: OrdMap<(BoardId, String), u64>,
+    pub move_check_scope: Option<MoveCheckScope>,
 
     pub notices: OrdMap<Notice, SignedNotice>,
     pub applied_write_offs: DotSet,
@@ -69,6 +76,7 @@ pub(crate) struct StateImage {
     pub retention_checkpoints: Vec<(u64, Cut)>,
     pub expired: Cut,
     pub relay_floor: Cut,
+    pub trimmed_cut: Cut,
     pub archive_expired: Cut,
     pub retention_clock: RetentionClock,
 
@@ -76,6 +84,7 @@ pub(crate) struct StateImage {
     pub refill_arrivals_s: OrdMap<DeviceId, u64>,
     pub join_request_version: Stamp,
     pub has_counted_foreign_bytes: bool,
+    pub fallback: Fallback,
 
     pub names: OrdMap<BoardId, Arc<str>>,
     pub directory: BoardSet,
@@ -88,6 +97,8 @@ pub(crate) struct StateImage {
     pub lag_cut: Cut,
     pub meetings: OrdMap<DeviceId, (u64, bool)>,
     pub reports: OrdMap<DeviceId, StoredReport>,
+
+    pub alerts: AlertLog,
 }
 
 impl From<StateImage> for State {
@@ -112,7 +123,7 @@ impl From<StateImage> for State {
             freshness: Freshness::from_image(&image),
             persistence: Persistence::from_image(&image),
             replacements: image.replacements,
-            alerts: Default::default(),
+            alerts: image.alerts,
             converted: None,
         }
     }

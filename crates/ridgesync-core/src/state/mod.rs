@@ -58,12 +58,14 @@ pub use self::custody::RequiredPast;
 pub(crate) use self::custody::{CopyHolders, Custody, CustodyEvent};
 pub use self::directory::MAX_BOARD_NAME_LENGTH;
 pub(crate) use self::directory::{
-    Directory, DirectoryEvent, Label, NameOrigin, ReleasedLabel, ReleasedLabels,
+    Directory, DirectoryEvent, Label, LabelUpdate, LabelValue, Labels, NameOrigin, ReleasedLabel,
+    ReleasedLabels,
 };
 pub(crate) use self::events::Event;
 pub use self::freshness::{ArchiveTime, Profile, Report, RunId};
 pub(crate) use self::freshness::{
-    Freshness, FreshnessEvent, Lag, MAX_LAG_S, MAX_PATH_LENGTH, ProfileSummary, StoredReport, arrivals,
+    Freshness, FreshnessEvent, Lag, MAX_LAG_S, MAX_PATH_LENGTH, OpenLag, ProfileSummary, StoredReport,
+    arrivals,
 };
 pub(crate) use self::image::StateImage;
 pub(crate) use self::log_index::{Coverage, LogEvent, LogIndex};
@@ -73,20 +75,20 @@ pub(crate) use self::notices::{
 };
 pub use self::persistence::STORE_FORMAT_VERSION;
 pub(crate) use self::persistence::{
-    Persistence, PersistenceEvent, PresentFormat, SavedBoard, StoredFormat, read_save_point,
-    read_versioned_state, take_value,
+    Persistence, PersistenceEvent, PresentFormat, SavedBoard, StoredFormat, has_format, read_save_point,
+    take_value,
 };
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
 pub(crate) use self::relay::{
-    Blockage, BundleId, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion,
-    FallbackWait, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
+    Blockage, BundleId, Fallback, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest,
+    FallbackVersion, FallbackWait, Flow, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
 };
 pub use self::relay::{DiskSpace, FallbackDelivery, JoinRequest, RefillRequest};
 pub(crate) use self::relay::{Neighborhood, REFILL_RENEWAL_S, Relay, RelayEvent, VERIFICATION_HOP_COUNT};
 pub use self::remote_index::{ForeignWrites, KnownCut};
 pub(crate) use self::remote_index::{HeadSummary, RemoteEvent, RemoteIndex};
 pub(crate) use self::repairs::{MoveCheckScope, RepairEvent, RepairSchedule};
-pub(crate) use self::replacements::{BoardSource, Defect, ReplacementEvent, Replacements};
+pub(crate) use self::replacements::{BoardSource, Defect, ReplacementEvent, Replacements, VoidCopies};
 pub(crate) use self::replica_set::{AutomaticLeave, Closing, KeepRule, ReplicaSet, ReplicaSetEvent};
 pub(crate) use self::retention::{Retention, RetentionClock, RetentionEvent};
 pub(crate) use self::role::Role;
@@ -95,12 +97,16 @@ pub(crate) use self::snapshots::{SnapshotEvent, Snapshots};
 pub use self::transfers::StateTransfer;
 pub(crate) use self::transfers::{TransferEvent, Transfers};
 pub(crate) use self::upgrade::UpgradeEvent;
-pub(crate) use self::visibility::{LoadedStep, PreparedBoards, UnlistedGap, Visibility, VisibilityEvent};
+pub(crate) use self::visibility::{
+    BasePiece, DetachedCommits, LoadedStep, PreparedBoards, StoredPiece, UnlistedGap, UnlistedTransactions,
+    Visibility, VisibilityEvent,
+};
 use crate::alerts::AlertLog;
 use crate::items::{BoardMap, BoardState};
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotSet, ReplicaError, Tuning};
 
-/// The order of the fields, also within each part, is part of the disk format. A skipped field lasts for one run, or is derived.
+/// The order of the fields, also within each part, is part of the present disk format. `legacy` has the released ones.
+/// A skipped field lasts for one run, or is derived.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     device: DeviceId,

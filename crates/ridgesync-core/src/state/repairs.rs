@@ -48,6 +48,6 @@ impl RepairSchedule {
     getters! { deadlines: &OrdMap<(BoardId, String), u64>, move_check_scope: Option<MoveCheckScope>, }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
-        Self { deadlines: image.repair_deadlines.clone(), move_check_scope: None }
+        Self { deadlines: image.repair_deadlines.clone(), move_check_scope: image.move_check_scope }
     }
 }

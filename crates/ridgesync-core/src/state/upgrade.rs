@@ -1,4 +1,4 @@
-//! The events that take over the state of an earlier release. `migration` decodes that state.
+//! The events that take over the state of an earlier release. `legacy` decodes that state.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -13,8 +13,10 @@ pub(crate) enum UpgradeEvent {
     ToFormat5,
     /// Starts the translation and the checks that release 0.5.0 or an earlier one lacks. It precedes `ToFormat7`.
     ToFormat6,
-    /// This release takes over the state that an earlier one wrote.
+    /// Starts the record of foreign writes that release 0.6.0 or an earlier one lacks. It precedes `ToFormat8`.
     ToFormat7,
+    /// This release takes over the state that an earlier one wrote.
+    ToFormat8,
     #[serde(skip)]
     BoardLabeled(BoardId, ReleasedLabel),
     /// Whether the earlier release is about to leave these closed boards.
@@ -52,8 +54,9 @@ impl UpgradeEvent {
                 // An earlier release did not record who has written on a board.
                 let shared = state.directory.boards().difference(state.directory.unshared_boards());
                 state.mark_foreign_written(shared.iter());
-                state.persistence.record_upgrade(STORE_FORMAT_VERSION);
+                state.persistence.record_upgrade(7);
             }
+            Self::ToFormat8 => state.persistence.record_upgrade(STORE_FORMAT_VERSION),
             Self::RepairedCutLearned(cut) => state.remote.insert_repaired_cut(cut),
             Self::BoardLabeled(board, label) => state.directory.apply_released_label(board, label),
             Self::LeavingChanged(boards, is_leaving) => {

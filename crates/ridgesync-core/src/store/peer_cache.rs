@@ -1,14 +1,13 @@
 //! The values that sessions keep in [`Table::Baselines`] for later sessions. Losing them costs bytes, and
 //! what an archive knows of the fleet until the next reports.
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::DeviceId;
 use crate::store::{StoreReader, Table};
 use crate::types::serialization::serialize;
 
-#[derive(Clone, Copy, Debug, Serialize)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) enum CacheKey {
     Baselines(DeviceId),
     /// One for each peer, and on a tablet also the latest from any peer.
@@ -73,9 +72,33 @@ impl CacheKey {
         ]
     }
 
-    /// These bytes are part of the store format.
+    /// The first byte is part of the store format: released stores have 0 to 22. A value whose encoding changes needs a new one.
     pub fn to_bytes(self) -> Vec<u8> {
-        serialize(&self)
+        match self {
+            Self::Baselines(device) => serialize(&(0_u8, device)),
+            Self::PartialFrame(device) => serialize(&(1_u8, device)),
+            Self::UplinkRoundTrip(device) => serialize(&(2_u8, device)),
+            Self::ReportedBoards(device) => serialize(&(3_u8, device)),
+            Self::ArrivalTail(device) => serialize(&(4_u8, device)),
+            Self::HasArrivals => vec![5],
+            Self::ArrivalBlock(device, index) => serialize(&(6_u8, device, index)),
+            Self::UnconfirmedUpload => vec![7],
+            Self::SentNeighbors(device) => serialize(&(8_u8, device)),
+            Self::LargePiece(device) => serialize(&(9_u8, device)),
+            Self::JoinRequestCursor(device) => serialize(&(10_u8, device)),
+            Self::UnnamedDevices => vec![11],
+            Self::NameStamps => vec![12],
+            Self::StampedBoards => vec![13],
+            Self::CutUploadCount(device) => serialize(&(14_u8, device)),
+            Self::CarriedPartialFrame(device) => serialize(&(15_u8, device)),
+            Self::Runs => vec![16],
+            Self::AlertProgress(device) => serialize(&(17_u8, device)),
+            Self::Lexicons => vec![18],
+            Self::LexiconPart(id, index) => serialize(&(19_u8, id, index)),
+            Self::LeftAlertBoards => vec![20],
+            Self::BoundsBucket(index) => serialize(&(21_u8, index)),
+            Self::BoundsDownload => vec![22],
+        }
     }
 
     /// The stored value, unless it is unreadable.

@@ -8,7 +8,6 @@ pub(crate) mod ids;
 pub(crate) mod parallel;
 pub(crate) mod prefetch;
 pub(crate) mod range_list;
-pub(crate) mod released_format;
 mod released_stamps;
 pub(crate) mod request_identity;
 pub(crate) mod serialization;

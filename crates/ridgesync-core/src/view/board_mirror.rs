@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::View;
-use crate::migration::convert_board_mirror_record;
+use crate::legacy::convert_board_mirror_record;
 use crate::state::board_mirror::{decode_updates, is_update_end};
 use crate::{DeviceId, DotSet};
 

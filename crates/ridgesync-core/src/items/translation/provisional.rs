@@ -16,7 +16,6 @@ use crate::items::{
     AbsentField, Address, Birth, BoardMap, BoardState, Content, Effect, ItemKey, SliceOperation, Slot,
     SlotData, SlotDifference, SlotFilter, StampedField, ValueRef, visit_changed_matches, visit_changed_slots,
 };
-use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, Stamp};
 
 /// A condition on an operation, the stamp that it writes, and whether this device is its author.
@@ -36,10 +35,9 @@ pub struct ProvisionalSlots {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Relabeling {
     /// For the id and the birth of a slot, the birth and the incarnation of the provisional slot that it becomes or joins.
-    targets: BTreeMap<(Vec<u8>, Birth), (Birth, Stamp)>,
+    pub(crate) targets: BTreeMap<(Vec<u8>, Birth), (Birth, Stamp)>,
     /// The ids whose slot without a birth then has two tasks, and an edit or a delete of either one. It is listed as pending.
-    #[serde(deserialize_with = "read_added_field")]
-    ambiguous_ids: BTreeSet<Vec<u8>>,
+    pub(crate) ambiguous_ids: BTreeSet<Vec<u8>>,
 }
 
 impl ProvisionalSlots {

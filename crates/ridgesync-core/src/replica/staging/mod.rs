@@ -138,8 +138,14 @@ impl<S: Store> Staging<S> {
         if needs_labels {
             self.record(UpgradeEvent::ToFormat6)?;
         }
-        if self.state.persistence().needs_upgrade() {
+        let needs_requests = self.state.persistence().predates_format_7();
+        if needs_requests {
             self.record(UpgradeEvent::ToFormat7)?;
+        }
+        if self.state.persistence().needs_upgrade() {
+            self.record(UpgradeEvent::ToFormat8)?;
+        }
+        if needs_requests {
             separate_released_requests(self)?;
         }
         if needs_labels {

@@ -3,7 +3,7 @@
 
 use crate::items::stamp_bounds::{BoundedCut, StampBounds};
 use crate::items::{ItemKey, TaskRegister};
-use crate::migration::{scan_unrepaired_entries, walk_future_entries};
+use crate::legacy::{scan_unrepaired_entries, walk_future_entries};
 use crate::replica::staging::Staging;
 use crate::state::{RemoteEvent, State};
 use crate::store::{Store, StoreError};

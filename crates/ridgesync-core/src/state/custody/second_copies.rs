@@ -12,11 +12,11 @@ use crate::{DeviceId, DotSet};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CopyHolders {
     /// No dot is in more than two sets.
-    by_device: OrdMap<DeviceId, DotSet>,
+    pub by_device: OrdMap<DeviceId, DotSet>,
     /// Their union.
-    assigned: DotSet,
+    pub assigned: DotSet,
     /// The dots that are in two of them.
-    assigned_twice: DotSet,
+    pub assigned_twice: DotSet,
 }
 
 impl CopyHolders {

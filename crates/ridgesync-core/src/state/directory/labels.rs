@@ -40,14 +40,14 @@ pub(crate) enum NameOrigin {
 /// A rename, a closing or a reopening. As in a slot, the greater value wins among equal stamps.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct LabelUpdate {
-    stamp: Stamp,
-    value: LabelValue,
+    pub stamp: Stamp,
+    pub value: LabelValue,
     /// `None` while the update is known only from a state transfer or an earlier release.
-    dot: Option<Dot>,
+    pub dot: Option<Dot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-enum LabelValue {
+pub(crate) enum LabelValue {
     Name(Arc<str>),
     Closed(bool),
 }
@@ -56,11 +56,11 @@ enum LabelValue {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Labels {
     /// Each list is descending.
-    updates: OrdMap<BoardId, Arc<[LabelUpdate]>>,
+    pub updates: OrdMap<BoardId, Arc<[LabelUpdate]>>,
     /// The boards whose first name has [`NameOrigin::Unknown`], and [`NameOrigin::Cached`].
-    unconfirmed: [BoardSet; 2],
+    pub unconfirmed: [BoardSet; 2],
     /// The boards that have or had an update without a dot, until a peer has completed their label.
-    incomplete: BoardSet,
+    pub incomplete: BoardSet,
 }
 
 impl Label {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::labels::{Label, LabelUpdate, Labels, NameOrigin};
+pub(crate) use self::labels::{Label, LabelUpdate, LabelValue, Labels, NameOrigin};
 pub(crate) use self::released_labels::{ReleasedLabel, ReleasedLabels};
 use super::{State, StateImage};
 use crate::{BoardId, BoardSet};

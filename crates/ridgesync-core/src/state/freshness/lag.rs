@@ -26,17 +26,17 @@ pub(crate) struct Lag {
     /// Whether this device asks relays for its boards' history.
     pub needs_history: bool,
     /// The number of archived entries and the latest archive time at the last meeting.
-    news: (u64, Option<u64>),
-    open: Option<OpenLag>,
+    pub news: (u64, Option<u64>),
+    pub open: Option<OpenLag>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct OpenLag {
+pub(crate) struct OpenLag {
     /// The number of archived entries when a meeting first left this device behind, and when it was last current.
-    entry_count: u64,
-    since_s: u64,
+    pub entry_count: u64,
+    pub since_s: u64,
     /// How often further news has arrived since.
-    news_count: u8,
+    pub news_count: u8,
 }
 
 impl Lag {

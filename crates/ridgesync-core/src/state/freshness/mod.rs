@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub use self::archive_times::{ArchiveTime, RunId};
-pub(crate) use self::lag::{Lag, MAX_LAG_S};
+pub(crate) use self::lag::{Lag, MAX_LAG_S, OpenLag};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 use super::{State, StateImage};

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::ArchiveTime;
 use crate::state::State;
-use crate::types::released_format::read_added_field;
 use crate::{BoardSet, DeviceId, Dot};
 
 /// The most relays that a report passes.
@@ -28,7 +27,6 @@ pub struct Report {
     /// The last own entry that the device shows, unless `archive_time` covers it.
     pub(crate) last_commit: Option<Dot>,
     /// The host's hash of the grants that have reached the device, or 0 without any.
-    #[serde(deserialize_with = "read_added_field")]
     pub(crate) grant_hash: u32,
 }
 

@@ -14,7 +14,7 @@ const MAX_RECORD_COUNT: usize = 32;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Coverage {
     /// The most recently extended record is last.
-    records: Vec<(Scope, DotSet)>,
+    pub records: Vec<(Scope, DotSet)>,
 }
 
 impl Coverage {

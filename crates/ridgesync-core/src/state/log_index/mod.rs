@@ -87,7 +87,12 @@ impl LogIndex {
     }
 
     pub(super) fn from_image(image: &StateImage) -> Self {
-        Self { whole: image.whole.clone(), coverage: image.coverage.clone(), ..Self::default() }
+        Self {
+            whole: image.whole.clone(),
+            coverage: image.coverage.clone(),
+            unindexed_requests: image.unindexed_requests.clone(),
+            ..Self::default()
+        }
     }
 
     pub(super) fn insert_whole(&mut self, dots: &DotSet) {

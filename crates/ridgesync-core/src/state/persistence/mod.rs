@@ -9,7 +9,7 @@ use imbl::{OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::stored::{
-    PresentFormat, SavedBoard, StoredFormat, read_save_point, read_versioned_state, take_value,
+    PresentFormat, SavedBoard, StoredFormat, has_format, read_save_point, take_value,
 };
 use super::{State, StateImage};
 use crate::dot_set::{TableExtension, WriterTable};
@@ -17,12 +17,12 @@ use crate::store::StoreError;
 use crate::{BoardId, BoardSet};
 
 /// The version of the schema and of every stored encoding.
-pub const STORE_FORMAT_VERSION: u32 = 7;
+pub const STORE_FORMAT_VERSION: u32 = 8;
 
 /// Invariant: the last save point and the journal give the flushed state.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Persistence {
-    /// [`STORE_FORMAT_VERSION`], from the first flush of this release on. Until then it is 5 or 6, or 0 for any lower format.
+    /// [`STORE_FORMAT_VERSION`], from the first flush of this release on. Until then it is 5, 6 or 7, or 0 for any lower format.
     saved_format: u32,
     #[serde(skip)]
     table: SharedTable,
@@ -90,9 +90,14 @@ impl Persistence {
         &self.unsaved.left_boards
     }
 
-    /// Whether an earlier release wrote this state, which [`UpgradeEvent::ToFormat7`](super::UpgradeEvent) ends.
+    /// Whether an earlier release wrote this state, which [`UpgradeEvent::ToFormat8`](super::UpgradeEvent) ends.
     pub fn needs_upgrade(&self) -> bool {
         self.saved_format < STORE_FORMAT_VERSION
+    }
+
+    /// Whether release 0.6.0 or an earlier one wrote this state.
+    pub fn predates_format_7(&self) -> bool {
+        self.saved_format < 7
     }
 
     /// Whether release 0.5.0 or an earlier one wrote this state, so that its tasks can lack births and its boards labels.

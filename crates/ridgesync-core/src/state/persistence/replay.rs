@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{PersistenceEvent, PresentFormat, STORE_FORMAT_VERSION, SavedBoard, StoredFormat};
+use super::{PersistenceEvent, STORE_FORMAT_VERSION, SavedBoard, StoredFormat};
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::{BoardId, BoardSet};
@@ -13,27 +13,19 @@ use crate::{BoardId, BoardSet};
 /// Ends the key of each journal record of the present format.
 pub(super) const PRESENT_FORMAT_SUFFIX: &[u8] = &[STORE_FORMAT_VERSION as u8];
 
-/// Ends the key of each record of format 6.
-const FORMAT_6_SUFFIX: &[u8] = &[6];
-
-/// Ends the key of a record of format 5 that follows a save point of format 2 or 3. Any other record of formats 2 to 5 has no
-/// suffix, and the format of the save point.
-const FORMAT_5_SUFFIX: &[u8] = &[5];
-
 type SavedBoards = BTreeMap<BoardId, SavedBoard>;
 
 impl State {
-    /// Adds the boards and the journal to this state of the last save point, which has `format`. A full disk can have made
-    /// later releases continue that journal, in `format_5`, `format_6` and the present format.
+    /// Adds the boards and the journal to this state of the last save point, which has the first of `formats`. A full disk
+    /// can have made later releases continue that journal, in the others.
     pub fn replay_journal(
         &mut self,
-        format: &mut impl StoredFormat,
-        (format_5, format_6): &mut (impl StoredFormat, impl StoredFormat),
+        formats: &mut [&mut dyn StoredFormat],
         store: &impl Store,
     ) -> Result<(), StoreError> {
-        let saved_boards = load_boards(format, store)?;
+        let saved_boards = load_boards(formats[0], store)?;
         self.restore_boards(&self.active().clone(), &saved_boards)?;
-        format.read_base_snapshots(self, store)?;
+        formats[0].read_base_snapshots(self, store)?;
         let mut records = Vec::new();
         store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
         for (key, record) in records {
@@ -47,15 +39,13 @@ impl State {
             if !suffix.is_empty() && self.finish_format_3() {
                 self.defer_first_save_point();
             }
-            let result = match suffix {
-                PRESENT_FORMAT_SUFFIX => {
-                    self.replay_record(&mut PresentFormat, &record, &saved_boards, store)
-                }
-                FORMAT_6_SUFFIX => self.replay_record(format_6, &record, &saved_boards, store),
-                FORMAT_5_SUFFIX => self.replay_record(format_5, &record, &saved_boards, store),
-                _ => self.replay_record(format, &record, &saved_boards, store),
-            };
-            result.map_err(|error| match error {
+            // A record of formats 2 to 5 has no suffix if it has the format of the save point.
+            let format =
+                formats.iter_mut().find(|format| suffix.is_empty() || suffix == [format.get_version() as u8]);
+            let format = format.ok_or_else(|| {
+                describe_damage(format_args!("a journal record has the unknown format {suffix:?}"))
+            })?;
+            self.replay_record(*format, &record, &saved_boards, store).map_err(|error| match error {
                 StoreError::DamagedEntries(_) => describe_damage(error),
                 _ => error,
             })?;
@@ -69,12 +59,11 @@ impl State {
     pub fn replay_first_journal(
         &mut self,
         has_save_point: bool,
-        format: &mut impl StoredFormat,
-        later_formats: &mut (impl StoredFormat, impl StoredFormat),
+        formats: &mut [&mut dyn StoredFormat],
         store: &impl Store,
     ) -> Result<(), StoreError> {
         self.persistence.needs_first_save_point = true;
-        self.replay_journal(format, later_formats, store)?;
+        self.replay_journal(formats, store)?;
         if !has_save_point && self.persistence.unsaved.journal_length == 0 {
             self.persistence.saved_format = STORE_FORMAT_VERSION;
         }
@@ -103,7 +92,7 @@ impl State {
 
     fn replay_record(
         &mut self,
-        format: &mut impl StoredFormat,
+        format: &mut dyn StoredFormat,
         mut record: &[u8],
         saved_boards: &SavedBoards,
         store: &impl Store,
@@ -124,7 +113,7 @@ impl State {
 }
 
 /// Leaves out the boards that do not parse.
-fn load_boards(format: &mut impl StoredFormat, store: &impl Store) -> Result<SavedBoards, StoreError> {
+fn load_boards(format: &mut dyn StoredFormat, store: &impl Store) -> Result<SavedBoards, StoreError> {
     let mut saved_boards = SavedBoards::new();
     store.scan_table(Table::Boards, &mut |key, value| {
         if let (Ok(key), Ok(saved)) = (key.try_into(), format.decode_board(value)) {

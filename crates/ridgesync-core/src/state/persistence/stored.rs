@@ -28,6 +28,9 @@ pub(crate) struct SavedBoard {
 
 /// Decodes the tables of one store format. A journal record is the counters after its events, then the events.
 pub(crate) trait StoredFormat {
+    /// The last byte of the key of a journal record of this format, if that key has a suffix.
+    fn get_version(&self) -> u32;
+
     /// The state at the last save point, if the store has one in this format.
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError>;
 
@@ -53,8 +56,15 @@ pub(crate) trait StoredFormat {
 pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
+    fn get_version(&self) -> u32 {
+        super::STORE_FORMAT_VERSION
+    }
+
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
-        read_versioned_state(store, super::STORE_FORMAT_VERSION)
+        if !has_format(store, super::STORE_FORMAT_VERSION)? {
+            return Ok(None);
+        }
+        read_save_point(store, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
     }
 
     fn read_base_snapshots(&mut self, state: &mut State, store: &dyn StoreReader) -> Result<(), StoreError> {
@@ -97,15 +107,9 @@ impl State {
     }
 }
 
-/// The state at the last save point, if that has `format_version`, which is at least 6.
-pub(crate) fn read_versioned_state(
-    store: &dyn StoreReader,
-    format_version: u32,
-) -> Result<Option<State>, StoreError> {
-    if store.get_value(Table::State, FORMAT_KEY)? != Some(serialize(&format_version)) {
-        return Ok(None);
-    }
-    read_save_point(store, |table, mut bytes| table.use_for_serde(|| take_value(&mut bytes)))
+/// Whether the last save point has `format_version`, which is at least 6.
+pub(crate) fn has_format(store: &dyn StoreReader, format_version: u32) -> Result<bool, StoreError> {
+    Ok(store.get_value(Table::State, FORMAT_KEY)? == Some(serialize(&format_version)))
 }
 
 /// The state that `decode` makes of the value of [`STATE_KEY`], given the writer table to which that value refers.

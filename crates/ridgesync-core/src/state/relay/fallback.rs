@@ -101,7 +101,7 @@ impl FallbackRequest {
 pub(crate) struct Flow {
     pub bundle: BundleId,
     /// By offset. It is never empty.
-    chunks: OrdMap<u32, Arc<[u8]>>,
+    pub chunks: OrdMap<u32, Arc<[u8]>>,
 }
 
 impl Flow {
@@ -168,11 +168,11 @@ pub(crate) struct FallbackWait {
 /// at the acknowledged offset, and on the requester at 0.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Fallback {
-    requests: OrdMap<DeviceId, FallbackRequest>,
-    flows: OrdMap<DeviceId, Flow>,
-    wait: Option<FallbackWait>,
+    pub requests: OrdMap<DeviceId, FallbackRequest>,
+    pub flows: OrdMap<DeviceId, Flow>,
+    pub wait: Option<FallbackWait>,
     /// Once this device has imported the bundle of its attempt, whether that has rebased its boards.
-    has_rebased: Option<bool>,
+    pub has_rebased: Option<bool>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

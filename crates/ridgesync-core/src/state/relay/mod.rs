@@ -7,17 +7,15 @@ mod neighborhood;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use self::fallback::Fallback;
 pub use self::fallback::FallbackDelivery;
 pub(crate) use self::fallback::{
-    Blockage, BundleId, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest, FallbackVersion,
-    FallbackWait, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
+    Blockage, BundleId, Fallback, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest,
+    FallbackVersion, FallbackWait, Flow, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
 };
 use self::neighborhood::BoardsByDistance;
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::neighborhood::{Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT};
 use super::{State, StateImage};
-use crate::types::released_format::read_added_field;
 use crate::{DeviceId, DotSet, Entry, Stamp};
 
 /// History leaves this much of a disk free, or one part in [`FREE_DISK_DIVISOR`] if that is less.
@@ -45,7 +43,6 @@ pub(crate) struct Relay {
     join_request_version: Stamp,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     has_counted_foreign_bytes: bool,
-    #[serde(deserialize_with = "read_added_field")]
     fallback: Fallback,
     /// When the neighborhood last grew, in Unix seconds.
     #[serde(skip)]
@@ -145,6 +142,7 @@ impl Relay {
             refill_arrivals_s: image.refill_arrivals_s.clone(),
             join_request_version: image.join_request_version,
             has_counted_foreign_bytes: image.has_counted_foreign_bytes,
+            fallback: image.fallback.clone(),
             ..Self::default()
         }
     }

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, DeviceId, DotSet, Stamp};
 
 /// Boards are remembered for one to two periods.
@@ -54,10 +53,8 @@ pub struct JoinRequest {
     /// Those of `boards` of which it lacks a usable snapshot. Of the others it needs only the history.
     pub(crate) snapshot_boards: BoardSet,
     /// Those of `boards` that it does not show. An old snapshot of them can be of use.
-    #[serde(deserialize_with = "read_added_field")]
     pub(crate) joining_boards: BoardSet,
     /// How long `device` has waited for snapshots, less the time that this version has spent in earlier relays.
-    #[serde(deserialize_with = "read_added_field")]
     pub(crate) wait_s: u64,
 }
 

@@ -9,8 +9,8 @@ mod void_copies;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::void_copies::VoidCopies;
 use super::State;
-use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
 /// Why a board or a snapshot may differ from the slices of its cut. Each variant has the restrictions of the earlier ones.
@@ -45,19 +45,18 @@ pub(crate) enum BoardSource {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Replacements {
     /// The boards with each [`Defect`].
-    boards: [BoardSet; 3],
+    pub boards: [BoardSet; 3],
     /// The written-off dots whose content any active board may show.
-    written_off: DotSet,
+    pub written_off: DotSet,
     /// All active boards are stale unless the visible cut reaches this cut.
-    min_cut: Cut,
+    pub min_cut: Cut,
     /// The defects that boards would inherit from the staged and the retained snapshots.
-    staged: OrdMap<BoardId, Defect>,
-    retained: OrdMap<BoardId, Defect>,
+    pub staged: OrdMap<BoardId, Defect>,
+    pub retained: OrdMap<BoardId, Defect>,
 
-    void_copies: void_copies::VoidCopies,
+    pub void_copies: VoidCopies,
     /// See [`State::get_awaited_translations`].
-    #[serde(deserialize_with = "read_added_field")]
-    awaited_translations: DotSet,
+    pub awaited_translations: DotSet,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -13,15 +13,15 @@ use crate::state::{Piece, SnapshotCut, State};
 use crate::{BoardId, BoardSet, Dot, DotSet};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct VoidCopies {
+pub(crate) struct VoidCopies {
     /// The members of the visible cut that the active boards are computed without, and the ids of the redirections that they
     /// apply.
-    excluded: DotSet,
+    pub excluded: DotSet,
     /// The void copies of the visible cut, as of the last [`State::update_void_copies`].
-    void_dots: DotSet,
+    pub void_dots: DotSet,
     /// Derived from the notices, and shared by the clones of the state.
     #[serde(skip)]
-    index: Arc<OnceLock<CopyIndex>>,
+    pub index: Arc<OnceLock<CopyIndex>>,
 }
 
 impl Replacements {

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::items::BoardState;
 use crate::state::State;
-use crate::types::released_format::read_added_field;
 use crate::{BoardId, BoardSet, Stamp};
 
 /// What a board's join says about a closing.
@@ -34,7 +33,6 @@ pub(crate) struct Closing {
     /// Whether the board is closed and may differ from what the closer showed. It saves hashing the other closed boards.
     pub has_edits_after_close: bool,
     /// A client's join or leave clears it. A gateway's caching of the board does not.
-    #[serde(deserialize_with = "read_added_field")]
     pub leave: Option<AutomaticLeave>,
 }
 

@@ -13,13 +13,13 @@ const MAX_CHECKPOINT_COUNT: usize = 22;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RetentionClock {
     /// The latest reading of an archive's clock that has arrived. Unlike an [`ArchiveTime`], it is not limited to the wall time.
-    archive_s: u64,
+    pub archive_s: u64,
     /// The wall time of its arrival, or of a later reset of the clock.
-    received_s: u64,
+    pub received_s: u64,
     /// The latest archive time that such a reset has removed.
-    removed_news_s: u64,
+    pub removed_news_s: u64,
     /// The wall time of each retention checkpoint that has a later date, by that date.
-    checkpoint_wall_times_s: OrdMap<u64, u64>,
+    pub checkpoint_wall_times_s: OrdMap<u64, u64>,
 }
 
 impl Retention {

@@ -105,6 +105,7 @@ impl Retention {
             checkpoints: image.retention_checkpoints.clone(),
             expired: image.expired.clone(),
             relay_floor: image.relay_floor.clone(),
+            trimmed_cut: image.trimmed_cut.clone(),
             archive_expired: image.archive_expired.clone(),
             clock: image.retention_clock.clone(),
             ..Self::default()

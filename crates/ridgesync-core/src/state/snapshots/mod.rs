@@ -15,7 +15,6 @@ use self::view_cache::ViewCache;
 use super::visibility::MAX_BOARD_HEAD_COUNT;
 use super::{BoardSource, Defect, State, StateImage};
 use crate::items::{BoardState, ItemKey};
-use crate::types::released_format::read_added_field;
 use crate::types::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
 
@@ -91,7 +90,6 @@ pub(crate) struct Snapshots {
     #[serde(skip)]
     holder_boards: BoardSet,
     /// The entries of the latest carried snapshot in place of which a peer has asked for a later one.
-    #[serde(deserialize_with = "read_added_field")]
     rejected_dots: Option<DotSet>,
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
@@ -218,6 +216,7 @@ impl Snapshots {
             cuts: image.snapshot_cuts.clone(),
             staged: image.staged.clone(),
             retained: image.retained.clone(),
+            rejected_dots: image.rejected_dots.clone(),
             ..Self::default()
         }
     }

@@ -12,7 +12,7 @@ type SlotKey = (Box<[u8]>, Birth);
 
 /// It keeps no chunk of its own once it has been rebased, and needs no slot of the board until it is used.
 #[derive(Clone, Debug)]
-pub(super) struct BasePiece {
+pub(crate) struct BasePiece {
     /// It has the slots of the later state.
     reference: Piece,
     /// What the snapshot has for each key whose slot may differ in `reference`.
@@ -21,10 +21,10 @@ pub(super) struct BasePiece {
 
 /// A [`BasePiece`] whose reference is the stored board.
 #[derive(Serialize, Deserialize)]
-pub(super) struct StoredPiece {
-    cut_id: u64,
-    heads: DotSet,
-    slots: Vec<(SlotKey, Option<serde_bytes::ByteBuf>)>,
+pub(crate) struct StoredPiece {
+    pub cut_id: u64,
+    pub heads: DotSet,
+    pub slots: Vec<(SlotKey, Option<serde_bytes::ByteBuf>)>,
 }
 
 impl BasePiece {

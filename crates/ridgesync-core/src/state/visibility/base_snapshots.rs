@@ -33,7 +33,7 @@ pub(super) struct BaseSnapshots {
     is_complete: bool,
 }
 
-type StoredSnapshots<P> = (OrdMap<u64, SnapshotCut>, Vec<(BoardId, P)>, usize);
+type StoredSnapshots<C, P> = (Vec<(u64, C)>, Vec<(BoardId, P)>, usize);
 
 impl State {
     /// A base snapshot of each of `boards` that gives it without the void copies, grouped by cut.
@@ -106,7 +106,8 @@ impl State {
         let stored = pieces
             .iter()
             .filter_map(|(board, piece)| Some((*board, piece.to_stored(self.boards().get(board)?))));
-        let value: StoredSnapshots<StoredPiece> = (cuts.clone(), stored.collect(), *applied_count);
+        let value: StoredSnapshots<SnapshotCut, StoredPiece> =
+            (cuts.clone().into_iter().collect(), stored.collect(), *applied_count);
         let bytes = self.persistence.writer_table().use_for_serde(|| serialize(&value));
         store.put_value(Table::State, STORED_KEY, Some(&bytes[..]).filter(|_| !pieces.is_empty()))
     }
@@ -116,19 +117,14 @@ impl State {
         &mut self,
         store: &dyn StoreReader,
     ) -> Result<(), StoreError> {
-        self.decode_base_snapshots(store, |stored, board| BasePiece::from_stored(stored, board).ok())
+        self.decode_base_snapshots::<SnapshotCut, _>(store, |stored, board| {
+            BasePiece::from_stored(stored, board).ok()
+        })
     }
 
-    /// Like [`State::read_base_snapshots`], for a save point that has each as a `P`, which `convert` combines with its board.
-    pub fn read_released_base_snapshots<P: DeserializeOwned>(
-        &mut self,
-        store: &dyn StoreReader,
-        convert: impl Fn(P, &BoardState) -> Option<Piece>,
-    ) -> Result<(), StoreError> {
-        self.decode_base_snapshots(store, |stored, board| convert(stored, board).map(BasePiece::new))
-    }
-
-    fn decode_base_snapshots<P: DeserializeOwned>(
+    /// Like [`State::read_base_snapshots`], for a save point that has each cut as a `C`, and each snapshot as a `P`, which
+    /// `convert` combines with its board.
+    pub fn decode_base_snapshots<C: DeserializeOwned + Into<SnapshotCut>, P: DeserializeOwned>(
         &mut self,
         store: &dyn StoreReader,
         convert: impl Fn(P, &BoardState) -> Option<BasePiece>,
@@ -136,13 +132,14 @@ impl State {
         let Some(bytes) = store.get_value(Table::State, STORED_KEY)? else { return Ok(()) };
         let table = self.persistence.writer_table();
         let Ok((cuts, stored, applied_count)) =
-            table.use_for_serde(|| postcard::from_bytes::<StoredSnapshots<P>>(&bytes))
+            table.use_for_serde(|| postcard::from_bytes::<StoredSnapshots<C, P>>(&bytes))
         else {
             return Ok(());
         };
         let pieces = stored
             .into_iter()
             .filter_map(|(board, stored)| Some((board, convert(stored, self.boards().get(&board)?)?)));
+        let cuts = cuts.into_iter().map(|(id, stored)| (id, C::into(stored))).collect();
         self.visibility.base_snapshots =
             BaseSnapshots { cuts, pieces: pieces.collect(), applied_count, is_complete: false };
         Ok(())

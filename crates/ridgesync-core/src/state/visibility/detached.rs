@@ -14,9 +14,9 @@ use crate::{BoardSet, Change, DotSet, WriterId};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct DetachedCommits {
-    dots: DotSet,
+    pub dots: DotSet,
     /// Includes the active boards on which they have slices.
-    boards: BoardSet,
+    pub boards: BoardSet,
 }
 
 impl Visibility {

@@ -16,12 +16,12 @@ use std::collections::BTreeMap;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::base_piece::{BasePiece, StoredPiece};
 use self::base_snapshots::BaseSnapshots;
 pub(crate) use self::detached::DetachedCommits;
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::steps::LoadedStep;
-pub(crate) use self::unlisted_transactions::UnlistedGap;
-use self::unlisted_transactions::UnlistedTransactions;
+pub(crate) use self::unlisted_transactions::{UnlistedGap, UnlistedTransactions};
 use super::invariants::check_subset;
 use super::{BoardSource, Defect, SavedBoard, State, StateImage};
 use crate::items::{BoardMap, BoardState, Relabeling, SlotEviction};
@@ -52,7 +52,6 @@ pub(crate) struct Visibility {
     detached: DetachedCommits,
     unlisted_transactions: UnlistedTransactions,
     /// The boards that this tablet has created, and that may have shown a write of another device.
-    #[serde(deserialize_with = "crate::types::released_format::read_added_field")]
     foreign_written_boards: BoardSet,
     /// `boards` without the hidden ones, as of the last flush.
     #[serde(skip)]
@@ -182,6 +181,8 @@ impl Visibility {
             cut_before_lowering: image.cut_before_lowering.clone(),
             recovered_transactions: image.recovered_transactions.clone(),
             detached: image.detached.clone(),
+            unlisted_transactions: image.unlisted_transactions.clone(),
+            foreign_written_boards: image.foreign_written_boards.clone(),
             ..Self::default()
         }
     }

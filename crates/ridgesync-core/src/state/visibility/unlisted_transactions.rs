@@ -21,7 +21,7 @@ pub(crate) struct UnlistedGap {
 /// Disjoint gaps, the oldest first.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct UnlistedTransactions {
-    gaps: Vec<UnlistedGap>,
+    pub gaps: Vec<UnlistedGap>,
 }
 
 impl UnlistedTransactions {

@@ -1,29 +1,30 @@
-//! Reads the state, the boards, the journal and the board mirror of store formats 2 to 6.
+//! Reads the state, the boards, the journal and the board mirror of store formats 2 to 7.
 //!
-//! `format6` uses the present types. `store3` and `store5` have frozen copies of their types, and `convert3` and `convert5` give the present value for each.
+//! `store3`, `store5` and `store7` have frozen copies of their types, and each `convert` module gives the present value for each.
 //! The converted journal is replayed by the present code. The first flush then writes a save point. If a full disk prevents
 //! that, the journal continues in the present format until one fits.
 
 mod convert3;
 mod convert5;
+mod convert7;
 mod cut_ids;
-mod format6;
 mod labels;
 mod past_bounds;
 mod store3;
 mod store5;
+mod store7;
 mod unverified_boards;
 
-pub(crate) use self::convert5::convert_board_mirror_record;
+use self::convert7::Format;
 use self::cut_ids::SnapshotCutIds;
-use self::format6::{Format6, Released};
 pub(crate) use self::labels::convert_labels;
 
 pub(crate) use self::past_bounds::{scan_unrepaired_entries, walk_future_entries};
 use crate::dot_set::WriterTable;
+use crate::state::board_mirror::Record;
 use crate::state::{
-    BoardSource, Counters, Event, PresentFormat, Role, SavedBoard, Settings, SnapshotEvent, State,
-    StateImage, StoredFormat, read_save_point, take_value,
+    BoardSource, Counters, Event, PresentFormat, ReleasedLabels, Role, SavedBoard, Settings, SnapshotEvent,
+    State, StateImage, StoredFormat, read_save_point, take_value,
 };
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 use crate::{BoardId, BoardSet, DeviceId};
@@ -46,26 +47,37 @@ pub(crate) fn load_state(
         state.begin_run(settings, store);
         Ok(state)
     };
-    let later_formats = &mut <(Released<Format5>, Released<Format6>)>::default();
-    if let Some(mut state) = PresentFormat.read_state(store)?.map(begin_run).transpose()? {
-        return state.replay_journal(&mut PresentFormat, later_formats, store).map(|()| state);
+    let mut formats: [&mut dyn StoredFormat; _] = [
+        &mut Format3::default(),
+        &mut Format5::default(),
+        &mut Format::<6>::default(),
+        &mut Format::<7>::default(),
+        &mut PresentFormat,
+    ];
+    for index in (1..formats.len()).rev() {
+        if let Some(mut state) = formats[index].read_state(store)?.map(begin_run).transpose()? {
+            return state.replay_journal(&mut formats[index..], store).map(|()| state);
+        }
     }
-    let mut format = Released::<Format6>::default();
-    if let Some(mut state) = format.read_state(store)?.map(begin_run).transpose()? {
-        return state.replay_journal(&mut format, later_formats, store).map(|()| state);
-    }
-    let mut format = Released::<Format5>::default();
-    if let Some(mut state) = format.read_state(store)?.map(begin_run).transpose()? {
-        return state.replay_journal(&mut format, later_formats, store).map(|()| state);
-    }
-    let mut format = Released::<Format3>::default();
-    let saved_state = format.read_state(store)?;
+    let saved_state = formats[0].read_state(store)?;
     let (has_save_point, role) = (saved_state.is_some(), convert_role(is_archive, false));
     let mut state = begin_run(
         saved_state.unwrap_or_else(|| StateImage { device, role, ..StateImage::default() }.into()),
     )?;
-    state.replay_first_journal(has_save_point, &mut format, later_formats, store)?;
+    state.replay_first_journal(has_save_point, &mut formats, store)?;
     Ok(state)
+}
+
+/// The board mirror's record to apply in place of the `bytes` of a released format, if any.
+pub(crate) fn convert_board_mirror_record<'a>(
+    bytes: &'a [u8],
+    released: &mut ReleasedLabels,
+) -> Result<Option<Record<'a>>, StoreError> {
+    match bytes {
+        [0x86, bytes @ ..] => convert7::convert_board_mirror_record::<6>(bytes).map(Some),
+        [0x87, bytes @ ..] => convert7::convert_board_mirror_record::<7>(bytes).map(Some),
+        _ => convert5::convert_board_mirror_record(bytes, released),
+    }
 }
 
 fn convert_role(is_archive: bool, is_gateway: bool) -> Role {
@@ -90,6 +102,10 @@ impl Default for Format5 {
 }
 
 impl StoredFormat for Format5 {
+    fn get_version(&self) -> u32 {
+        5
+    }
+
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
         read_save_point(store, |table, mut bytes| {
             let stored = table.use_for_serde(|| take_value(&mut bytes))?;
@@ -101,7 +117,7 @@ impl StoredFormat for Format5 {
     }
 
     fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError> {
-        PresentFormat.decode_board(bytes)
+        convert7::convert_board(bytes)
     }
 
     fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError> {
@@ -132,6 +148,10 @@ impl Default for Format3 {
 }
 
 impl StoredFormat for Format3 {
+    fn get_version(&self) -> u32 {
+        3
+    }
+
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
         let Some(bytes) = store.get_value(Table::State, store3::STATE_KEY)? else { return Ok(None) };
         // With the table first, at most one set at a time has a range for each writer.

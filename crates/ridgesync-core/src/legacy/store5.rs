@@ -1,7 +1,7 @@
 //! The stored types of formats 4 and 5, in postcard. Never change a field, a variant or their order.
 //!
-//! Format 4 is format 5 without [`AddedState`], the events from `StoreUpgraded` on, and the board mirror. The imported types
-//! still read their released bytes. Copy one here before a change ends that.
+//! Format 4 is format 5 without [`AddedState`], the events from `StoreUpgraded` on, and the board mirror. The types of `store7`
+//! had the same bytes, and so have those that it shares with the present format.
 
 #![allow(dead_code, reason = "a field that the conversion drops must still be decoded")]
 
@@ -11,10 +11,10 @@ use bytes::Bytes;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use crate::codec::SlotPosition;
+use super::store7::{
+    CopyHolders, Coverage, ForeignWrites, Lag, ProfileSummary, RefillRequest, RetentionClock, SlotPosition,
+};
 use crate::dot_set::TableExtension;
-use crate::state::Coverage;
-use crate::state::{CopyHolders, ForeignWrites, Lag, ProfileSummary, RefillRequest, RetentionClock};
 use crate::{BoardId, BoardSet, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, Scope};
 
 pub(super) use super::store3::{Notice, SignedNotice, Stamp};
@@ -198,7 +198,7 @@ pub(super) struct Neighborhood {
     pub period_start_s: u64,
     /// Each request with the wall time of its arrival.
     pub requests: Vec<(DeviceId, (JoinRequest, u64))>,
-    pub refill_requests: OrdMap<DeviceId, RefillRequest>,
+    pub refill_requests: Vec<(DeviceId, RefillRequest)>,
 }
 
 #[derive(Deserialize)]

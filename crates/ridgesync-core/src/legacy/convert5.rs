@@ -2,6 +2,7 @@
 
 use imbl::OrdMap;
 
+use super::convert7::convert_values;
 use super::cut_ids::SnapshotCutIds;
 use super::unverified_boards::convert_marks;
 use super::{check_installed_boards, convert_role, drop_staged_snapshot, store5};
@@ -35,7 +36,7 @@ pub(super) fn convert_state(
         visible: stored.visible,
         archived: stored.archived,
         whole: stored.whole,
-        coverage: stored.coverage,
+        coverage: stored.coverage.into(),
         known_cuts: stored.known_cuts.into_iter().map(KnownCut::from).collect(),
         dependencies: stored.dependencies,
         own_dependencies: stored.own_dependencies,
@@ -71,20 +72,20 @@ pub(super) fn convert_state(
             .map(|(notice, signed)| (Notice::from(notice), SignedNotice::from(signed)))
             .collect(),
         neighborhood: stored.neighborhood.into(),
-        lag: stored.lag,
+        lag: stored.lag.into(),
         meetings: stored.meetings,
         counters: stored.counters.into(),
         saved_format: added.saved_format,
         refill_arrivals_s: added.refill_arrivals_s,
         released_labels,
-        copy_holders: added.copy_holders,
+        copy_holders: added.copy_holders.into(),
         has_counted_foreign_bytes: added.has_counted_foreign_bytes,
         join_request_version: Stamp::from_bits(added.join_request_version),
         cut_before_lowering: added.cut_before_lowering,
-        foreign_writes: added.foreign_writes,
+        foreign_writes: added.foreign_writes.into(),
         repaired_cuts: added.repaired_cuts.into(),
         recovered_transactions: added.recovered_transactions,
-        retention_clock: added.retention_clock,
+        retention_clock: added.retention_clock.into(),
         lag_cut: added.lag_cut,
         ..StateImage::default()
     };
@@ -142,12 +143,14 @@ pub(super) fn convert_event(
         ExpiryLearned(cut) => RetentionEvent::ExpiryLearned(cut).into(),
         ArchiveHopCountLearned(hop_count) => FreshnessEvent::ArchiveHopCountLearned(hop_count).into(),
         TransferStarted(transfer) => TransferEvent::Started(Box::new((*transfer).into())).into(),
-        TransferExtended(difference, next) => TransferEvent::Extended(difference, next).into(),
+        TransferExtended(difference, next) => {
+            TransferEvent::Extended(difference, next.map(Into::into)).into()
+        }
         TransferApplied => TransferEvent::Applied(Default::default()).into(),
         TransferDropped => TransferEvent::Dropped.into(),
         AgeLearned(archive_time, cut) => FreshnessEvent::ArchiveTimeLearned(archive_time.into(), cut).into(),
         DotsLearned(dots) => RemoteEvent::DotsLearned(dots).into(),
-        RefillRequested(device, request) => RelayEvent::RefillRequested(device, request).into(),
+        RefillRequested(device, request) => RelayEvent::RefillRequested(device, request.into()).into(),
         BoardsSaved(boards) => PersistenceEvent::BoardsSaved(boards).into(),
         BoardLabeled(board, label) => UpgradeEvent::BoardLabeled(board, label.into()).into(),
         BoardClosing(board) => UpgradeEvent::LeavingChanged([board].into_iter().collect(), true).into(),
@@ -180,7 +183,7 @@ pub(super) fn convert_event(
         | OverwritesChecked
         | RetriesMarked(_)
         | RetryMarkersSearched => return Ok(()),
-        ForeignWritesLearned(writes) => RemoteEvent::ForeignWritesLearned(writes).into(),
+        ForeignWritesLearned(writes) => RemoteEvent::ForeignWritesLearned(writes.into()).into(),
         FutureAgesRemoved { wall_s } => FreshnessEvent::FutureTimesRemoved { wall_s }.into(),
         TransactionsRecovered(dots) => VisibilityEvent::TransactionsRecovered(dots).into(),
         RepairedCutLearned(cut) => UpgradeEvent::RepairedCutLearned(cut).into(),
@@ -193,7 +196,7 @@ pub(super) fn convert_event(
 }
 
 /// The board mirror's record to apply in place of the stored `bytes`, if any. Its decoder converts the ids of snapshot cuts.
-pub(crate) fn convert_board_mirror_record<'a>(
+pub(super) fn convert_board_mirror_record<'a>(
     bytes: &'a [u8],
     released: &mut ReleasedLabels,
 ) -> Result<Option<Record<'a>>, StoreError> {
@@ -317,7 +320,7 @@ impl From<store5::StateTransfer> for StateTransfer {
             archive_time: stored.age.map(ArchiveTime::from),
             entry_count: stored.entry_count,
             difference: stored.difference,
-            next: stored.next,
+            next: stored.next.map(Into::into),
             ..Self::default()
         }
     }
@@ -348,7 +351,7 @@ impl From<store5::StoredReport> for StoredReport {
                 archive_time: archive_time.map(ArchiveTime::from),
                 profile_hash,
             },
-            profile: stored.profile,
+            profile: stored.profile.map(Into::into),
             is_delivered: stored.is_delivered,
             archived_profile_hash: stored.archived_profile_hash,
         }
@@ -361,7 +364,7 @@ impl From<store5::Neighborhood> for Neighborhood {
         neighborhood.current = stored.current;
         neighborhood.previous = stored.previous;
         neighborhood.period_start_s = stored.period_start_s;
-        neighborhood.refill_requests = stored.refill_requests;
+        neighborhood.refill_requests = convert_values(stored.refill_requests);
         for (device, (request, arrival_s)) in stored.requests {
             neighborhood.requests.insert(device, (request.into(), arrival_s));
         }
