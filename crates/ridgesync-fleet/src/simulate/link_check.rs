@@ -5,7 +5,7 @@
 use ridgesync_core::{OutputQueue, OutputQueues};
 
 /// A response may wait for an upload of this length, if it is estimated to be longer still.
-const MAX_UPLOAD_WAIT_BYTES: u64 = 2 << 20;
+const MAX_UPLOAD_WAIT_BYTES: u64 = 512 << 10;
 
 /// Otherwise output may wait for this long on the link, or for this many bytes if that is more.
 const MAX_WAIT_S: f64 = 2.0;
@@ -86,8 +86,8 @@ mod tests {
         {
             let mut check = LinkCheck::new(20_000.0, 0.7);
             let violations = [0, 1, 1].map(|served_count| {
-                check.sent_bytes += 4 << 20;
-                check.received_bytes += 4 << 20;
+                check.sent_bytes += 1 << 20;
+                check.received_bytes += 1 << 20;
                 check
                     .find_violation(create_queues(index, served_count))
                     .map(|text| text.starts_with(expected))

@@ -68,6 +68,8 @@ impl From<&SessionConfig> for DeclaredClass {
 #[derive(Debug)]
 pub struct Link {
     durations: LinkDurations,
+    /// When the session began.
+    pub start_ms: u64,
     declared: DeclaredClass,
     /// Whether the link is an uplink by the latest measurement of either side.
     measured: Option<bool>,
@@ -120,6 +122,7 @@ impl Link {
         let presumed = is_archive != config.is_peer_archive && config.round_trip_ms > MAX_FAST_HANDSHAKE_MS;
         let mut link = Self {
             durations,
+            start_ms: now_ms,
             declared: DeclaredClass::None,
             measured: None,
             presumed,

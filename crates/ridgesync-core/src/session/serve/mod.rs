@@ -139,7 +139,10 @@ impl Serve {
         if let (SNAPSHOTS, Request::Snapshots(request)) = (stream, &request) {
             self.joining_boards = request.boards.set.clone();
         }
-        let mut reply = Reply::new(request, inputs, peer, channel);
+        // A tablet whose other archive has failed asks late, but has waited since it connected.
+        let is_first_catch_up = stream == ACTIVE && !self.scheduler.has_completed(ACTIVE);
+        let since_ms = if is_first_catch_up { channel.link.start_ms } else { inputs.now.monotonic_ms };
+        let mut reply = Reply::new(request, since_ms, inputs, peer, channel);
         if stream == ACTIVE {
             self.unfinished_start_ms.take().into_iter().for_each(|start_ms| reply.rank.limit_start(start_ms));
         }

@@ -73,12 +73,13 @@ struct SentCounts {
 }
 
 impl Reply {
-    pub fn new(request: Request, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
+    /// `since_ms` is the time since which the peer has waited for the response.
+    pub fn new(request: Request, since_ms: u64, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
         let membership = match &request {
             Request::CatchUp(request) => Membership::join_group(inputs, request, peer, channel),
             _ => None,
         };
-        let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
+        let since_ms = membership.as_ref().map_or(since_ms, |member| member.group.start_ms.min(since_ms));
         let rank = QueueRank::new(&request, since_ms, inputs);
         let entry_count = rank.entry_count;
         // The leading part of an upload precedes the first request.

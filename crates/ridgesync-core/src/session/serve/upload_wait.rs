@@ -8,7 +8,7 @@ use crate::store::peer_cache::CacheKey;
 
 /// A response counts as this many bytes for each of its entries, up to `MAX_WAIT_BYTES`.
 const WAIT_BYTES_PER_ENTRY: u64 = 64;
-const MAX_WAIT_BYTES: u64 = 2 << 20;
+const MAX_WAIT_BYTES: u64 = 512 << 10;
 
 /// Behind a longer upload, a response waits for [`ServeDurations::max_urgent_delay_ms`](crate::tuning::ServeDurations::max_urgent_delay_ms), and on an uplink for
 /// this many bytes at most.
@@ -17,7 +17,7 @@ const SHORT_WAIT_BYTES: u64 = 40 << 10;
 /// Each meeting that has ended within the upload divides these limits by four, down to this one. Otherwise steady
 /// uploads could keep the response out of every window.
 const MIN_WAIT_BYTES: u64 = 2 << 10;
-const MAX_CUT_COUNT: u32 = 5;
+const MAX_CUT_COUNT: u32 = 4;
 
 /// The wait of one request.
 #[derive(Clone, Copy, Default)]

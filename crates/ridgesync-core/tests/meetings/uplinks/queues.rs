@@ -82,6 +82,24 @@ fn one_archive_gives_the_head_start_and_the_other_does_once_it_is_alone() {
 }
 
 #[test]
+fn a_tablet_whose_archive_fails_precedes_the_tablets_that_connected_later() {
+    let mut network = create_backlog('A', 20_000);
+    ARCHIVES.into_iter().for_each(|archive| network.connect([TABLET, archive], SATELLITE_ROUND_TRIP_MS));
+    network.links[1].allow_listener_work(None);
+    network.run_for(2_000);
+    network.connect([TABLET + 1, ARCHIVES[1]], SATELLITE_ROUND_TRIP_MS);
+    network.links[2].allow_listener_work(None);
+    network.run_for(1_000);
+    assert_eq!(count_transfers(&network), [1, 0]);
+    assert!(!network.links[0].get_dialer_progress().is_complete);
+    network.links.remove(0);
+    network.run_for(3_000);
+    let [resumed, later] = [0, 1].map(|index| network.links[index].get_listener_postponed_work().unwrap());
+    assert_eq!((resumed.work, later.work), (Work::CatchUp, Work::CatchUp));
+    assert!(resumed < later, "{resumed:?} and {later:?}");
+}
+
+#[test]
 fn a_small_busy_board_precedes_a_large_quiet_one() {
     let (busy, quiet) = (3, 4);
     let mut fleet = Fleet::new(&["*", "*", "AB", "A", "B", "A", "A"]);
