@@ -64,7 +64,7 @@ pub struct BundleReport {
 #[uniffi::export]
 impl Node {
     /// Writes a signed file with the unarchived transactions and attachments, the alerts, and the state of `boards` or of all boards. It replaces
-    /// only another bundle.
+    /// only a bundle of this device, or of the one that it answers.
     #[uniffi::method(default(boards = [], all_boards = false, passphrase = None, attachments = [], skip_attachments = false, reply_to = None))]
     #[expect(clippy::too_many_arguments, reason = "they are optional keyword arguments in each binding")]
     pub fn export_bundle(

@@ -75,6 +75,20 @@ pub(crate) fn replace_file_with<T>(path: &Path, write: impl FnOnce(&File) -> io:
     sync_parent_directory(path).map(|()| result)
 }
 
+/// Like [`replace_file_with`], for a `path` outside the locked directories. Its temporary file has an unused name.
+pub(crate) fn replace_user_file_with(
+    path: &Path,
+    write: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let directory = path.parent().ok_or(io::ErrorKind::IsADirectory)?;
+    let file = tempfile::Builder::new().prefix("ridgesync-").suffix(".tmp").tempfile_in(directory)?;
+    write(file.as_file())?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    sync_directory(directory)
+}
+
 /// Frees the space of what an interrupted [`replace_file`] of `path` has written.
 pub(crate) fn remove_temporary_file(path: &Path) {
     let _ = fs::remove_file(path.with_added_extension(TEMPORARY_EXTENSION));

@@ -24,9 +24,12 @@ enum AlertCommand {
     Send {
         /// The message, at most 1,024 bytes
         text: String,
-        /// The name or id of a board whose holders get the alert; may be repeated
+        /// The name or id of a board whose holders get the alert; further boards may follow
         #[arg(long = "board", value_name = "BOARD", required = true)]
         boards: Vec<String>,
+        // An option with several values would take a following `text` for a board.
+        #[arg(hide = true, value_name = "BOARD")]
+        further_boards: Vec<String>,
         /// Makes a repeated command return the first alert, instead of sending another
         #[arg(long, value_name = "ID")]
         request_id: Option<String>,
@@ -53,8 +56,8 @@ enum AlertCommand {
 
 pub fn run_alert_command(arguments: AlertArguments, client: &Client, output: Output) -> Result<()> {
     match arguments.command {
-        AlertCommand::Send { text, boards, request_id } => {
-            send_alert(&text, &boards, request_id.as_deref(), client, output)
+        AlertCommand::Send { text, boards, further_boards, request_id } => {
+            send_alert(&text, &[boards, further_boards].concat(), request_id.as_deref(), client, output)
         }
         AlertCommand::List { unacknowledged, watch, count } => {
             let query = AlertsQuery { unacknowledged, ..AlertsQuery::default() };

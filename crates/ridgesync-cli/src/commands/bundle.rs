@@ -28,7 +28,7 @@ pub struct BundleArguments {
 enum BundleCommand {
     /// Write a signed file with the transactions and attachments that no archive is known to have, and the alerts
     Export {
-        /// The file to write; it replaces only another bundle
+        /// The file to write; it replaces only a bundle of this device
         #[arg(value_name = "FILE")]
         path: PathBuf,
         /// Add the whole state of a board, by name or id; may be repeated. A device needs all of its boards in one file

@@ -98,6 +98,7 @@ fn enroll_tablets(
     output: Output,
 ) -> Result<()> {
     let text = read_text(names_path, encoding_rs::UTF_8, "Save the file as UTF-8")?;
+    check_plain_names(&text).with_context(|| format!("{} is not a list of names", names_path.display()))?;
     let (mut enrollments, mut line_numbers) = (Vec::new(), HashMap::new());
     for (line_number, name) in (1..).zip(text.lines().map(str::trim)).filter(|(_, name)| !name.is_empty()) {
         let excerpt = shorten_value(name);
@@ -123,6 +124,29 @@ fn enroll_tablets(
     output.print(&json!({ "devices": Vec::from_iter(rows) }), || {
         format!("Enrolled {} in {}.", format_count(devices.len(), "tablet"), output_directory.display())
     })
+}
+
+/// Refuses a table, a header and comments, since a name in a certificate cannot be corrected.
+fn check_plain_names(text: &str) -> Result<()> {
+    let lines = Vec::from_iter((1..).zip(text.lines().map(str::trim)).filter(|(_, line)| !line.is_empty()));
+    let is_in_all_lines = |separator| lines.iter().all(|(_, line)| line.contains(separator));
+    let has_columns = is_in_all_lines(',') || is_in_all_lines(';');
+    for (index, (line_number, line)) in lines.iter().enumerate() {
+        let fault = if has_columns || line.contains('\t') || line.ends_with([',', ';']) {
+            "has a separator of columns"
+        } else if line.starts_with(['"', '#']) {
+            "is quoted or a comment"
+        } else if index == 0 && ["name", "names"].contains(&line.to_lowercase().as_str()) {
+            "is a header"
+        } else {
+            continue;
+        };
+        bail!(
+            "line {line_number}: {:?} {fault}. Keep only one name on each line, or enroll that tablet with --name and --data-dir",
+            shorten_value(line)
+        );
+    }
+    Ok(())
 }
 
 pub fn create_delegate(arguments: DelegateArguments) -> Result<()> {

@@ -14,7 +14,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, Nonce, Unboun
 use ring::hmac;
 
 use crate::Error;
-use crate::files::replace_file_with;
+use crate::files::replace_user_file_with;
 
 /// The content in each chunk but the last, which is shorter and may be empty.
 pub(super) const CONTENT_LENGTH: usize = 64 << 10;
@@ -240,7 +240,7 @@ impl AttachmentReader {
 
     /// Replaces the file at `path` by the content, atomically and durably.
     pub fn save_as(mut self, path: &Path) -> crate::Result<()> {
-        replace_file_with(path, |file| self.write_to(file)).map_err(Error::for_path("write", path))
+        replace_user_file_with(path, |file| self.write_to(file)).map_err(Error::for_path("write", path))
     }
 
     fn decrypt_chunk(&self, start: u32) -> io::Result<Option<Vec<u8>>> {

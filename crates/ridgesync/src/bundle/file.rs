@@ -1,14 +1,13 @@
 //! The stream inside a bundle file: the core's bundle, the attachments, and a signature of all before it.
 
-use std::fs::File;
-use std::io::{self, BufWriter, Read, Write};
+use std::io::{self, Read, Write};
 use std::path::Path;
 
-use ridgesync_core::MAX_BUNDLE_LENGTH;
+use ridgesync_core::{DeviceId, MAX_BUNDLE_LENGTH};
 
 use super::container::{ContainerReader, ContainerWriter};
-use super::{BundleFileError, BundleSummary, MAGIC, Manifest, PendingAttachments};
-use crate::files::replace_file_with;
+use super::destination::BundleDestination;
+use super::{BundleFileError, BundleSummary, Manifest, PendingAttachments};
 use crate::{DeviceInfo, DeviceSignature, Error, Node, Result};
 
 const SIGNATURE_CONTEXT: &str = "bundle";
@@ -24,6 +23,8 @@ pub struct BundleFile {
     pub(crate) body: Vec<u8>,
     pub(crate) manifest: Manifest,
     pub(crate) passphrase: Option<String>,
+    /// The device whose bundle this one answers.
+    pub(crate) requester: Option<DeviceId>,
 }
 
 impl BundleFile {
@@ -37,34 +38,13 @@ impl BundleFile {
         writer.finish()
     }
 
-    /// Writes the bundle to `path` atomically and durably. It replaces only another bundle. It blocks.
+    /// Writes the bundle to `path` atomically and durably. It replaces only a bundle of this device, or of the one that it
+    /// answers. It blocks.
     pub fn save_as(&self, path: &Path) -> Result<()> {
-        save_bundle_file(path, |output| self.write_to(output))
+        let (exporter, passphrase) = (self.node.info(), self.passphrase.as_deref());
+        BundleDestination { path, exporter, requester: self.requester, passphrase }
+            .save_file(|output| self.write_to(output))
     }
-}
-
-/// Gives `path` the content that `write` produces, unless it is a file with other content than a bundle.
-pub(crate) fn save_bundle_file(
-    path: &Path,
-    write: impl FnOnce(&mut dyn Write) -> io::Result<()>,
-) -> Result<()> {
-    let is_replaceable = || {
-        let mut start = Vec::new();
-        let is_read = path.is_file()
-            && File::open(path)
-                .and_then(|file| file.take(MAGIC.len() as u64).read_to_end(&mut start))
-                .is_ok();
-        is_read && MAGIC.starts_with(&start)
-    };
-    if path.exists() && !is_replaceable() {
-        let message = format!("{} exists and is not a bundle: choose another path", path.display());
-        return Err(Error::InvalidArgument(message));
-    }
-    let write_file = |file: &File| {
-        let mut output = BufWriter::new(file);
-        write(&mut output).and_then(|()| output.flush())
-    };
-    replace_file_with(path, write_file).map_err(Error::for_path("write", path))
 }
 
 /// Reads all of `input`, and returns the signer, the core's bundle and the attachments if `node` accepts that signer. It blocks.

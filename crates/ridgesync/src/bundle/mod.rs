@@ -2,16 +2,18 @@
 
 mod attachments;
 mod container;
+mod destination;
 mod file;
 
-use ridgesync_core::BoardId;
+use ridgesync_core::{BoardId, ReplyTarget};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub(crate) use self::attachments::{Manifest, PendingAttachments};
-pub(crate) use self::container::MAGIC;
+pub(crate) use self::destination::BundleDestination;
 pub use self::file::BundleFile;
-pub(crate) use self::file::{read_bundle_file, save_bundle_file};
+pub(crate) use self::file::read_bundle_file;
+use crate::{Error, Result};
 
 /// What to export.
 #[derive(Clone, Default, Serialize, Deserialize, ToSchema)]
@@ -30,6 +32,12 @@ pub struct BundleOptions {
     pub skip_attachments: bool,
     /// Encrypts the file.
     pub passphrase: Option<String>,
+}
+
+pub(crate) fn parse_reply_target(text: &str) -> Result<ReplyTarget> {
+    hex::decode(text).ok().and_then(|bytes| ReplyTarget::decode(&bytes).ok()).ok_or_else(|| {
+        Error::InvalidArgument(format!("reply_to is {text:?}: expected the reply_to of an import"))
+    })
 }
 
 /// What a file has.

@@ -52,6 +52,7 @@ fn format_metrics(status: &NodeStatus, devices: Option<Vec<DeviceStatus>>) -> pr
         ("unarchived_alerts", replica.unarchived_alert_count, "Own alerts that no archive stores."),
         ("unarchived_acknowledgements", replica.unarchived_acknowledgement_count, "Own acknowledgements that no archive stores."),
         ("undelivered_transactions", replica.undelivered_count, "Others' transactions that no archive stores."),
+        ("missing_transactions", replica.missing_count, "On an archive, known to exist and not received."),
         ("current_as_of_timestamp_seconds", replica.current_as_of_s.unwrap_or(0), "The boards have all that an archive had then, or 0."),
         ("failing_peers", status.peer_failures.len() as u64, "Live peers whose last attempt failed."),
         ("last_meeting_timestamp_seconds", get_last_meeting_s(false), "Last time current with a peer, or 0."),

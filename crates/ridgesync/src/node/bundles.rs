@@ -3,12 +3,12 @@
 use std::io::Read;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardSet, BundleContents, BundleError, BundleImport, Delivery, ReplyTarget};
+use ridgesync_core::{BoardSet, BundleContents, BundleError, BundleImport, Delivery};
 
 use super::Node;
 use crate::bundle::{
     BundleFile, BundleFileError, BundleOptions, BundleReport, BundleSummary, Manifest, PendingAttachments,
-    read_bundle_file,
+    parse_reply_target, read_bundle_file,
 };
 use crate::{DeviceInfo, Error, Result};
 
@@ -53,6 +53,7 @@ impl Node {
             body,
             manifest,
             passphrase,
+            requester,
         })
     }
 
@@ -161,12 +162,6 @@ impl Node {
             .await
             .map_err(|_| Error::Panicked)?
     }
-}
-
-fn parse_reply_target(text: &str) -> Result<ReplyTarget> {
-    hex::decode(text).ok().and_then(|bytes| ReplyTarget::decode(&bytes).ok()).ok_or_else(|| {
-        Error::InvalidArgument(format!("reply_to is {text:?}: expected the reply_to of an import"))
-    })
 }
 
 fn summarize_bundle(contents: BundleContents, manifest: &Manifest) -> BundleSummary {

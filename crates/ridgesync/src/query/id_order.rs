@@ -25,7 +25,7 @@ pub(super) fn order_by_id<'a>(slots: impl Iterator<Item = &'a Slot>) -> impl Ite
 /// The start of a page: after `stem`, or after some of the items that share it.
 ///
 /// Another item can take the plain id between two pages, so the text of such a position names items by their
-/// suffixes: `STEM~LAST_SUFFIX+PLAIN_SUFFIX+..`.
+/// suffixes: `STEM~LAST_SUFFIX.PLAIN_SUFFIX`, with further plain suffixes after further dots. A URL needs no escape for these separators.
 #[derive(Clone, Default)]
 pub(super) struct PagePosition {
     stem: String,
@@ -41,16 +41,16 @@ impl PagePosition {
         let is_plain_id = state.get_slot(after.as_bytes()).is_some_and(has_plain_id);
         let parse_suffixes = || {
             let (stem, suffixes) = after.rsplit_once('~').filter(|_| !is_plain_id)?;
-            let Some((last, plain)) = suffixes.split_once('+') else {
+            let Some((last, plain)) = suffixes.split_once('.') else {
                 state.slots_with_id(stem.as_bytes()).find(|slot| format_suffix(slot) == suffixes)?;
                 return Some(Self::at_stem(stem).advance(state, suffixes.to_owned()));
             };
             let is_suffix =
                 |text: &str| matches!(text.len(), 0 | 8) && text.bytes().all(|byte| byte.is_ascii_hexdigit());
-            suffixes.split('+').all(is_suffix).then(|| Self {
+            suffixes.split('.').all(is_suffix).then(|| Self {
                 stem: stem.to_owned(),
                 last_suffix: last.to_owned(),
-                plain_suffixes: plain.split_terminator('+').map(str::to_owned).collect(),
+                plain_suffixes: plain.split_terminator('.').map(str::to_owned).collect(),
             })
         };
         parse_suffixes().unwrap_or_else(|| Self::at_stem(after).advance(state, String::new()))
@@ -70,7 +70,7 @@ impl PagePosition {
         let stem = decode_text(last.id_bytes());
         let start = if stem == self.stem { self.clone() } else { Self::at_stem(stem) };
         let next = start.advance(state, if has_plain_id(last) { String::new() } else { format_suffix(last) });
-        format!("{stem}~{}+{}", next.last_suffix, next.plain_suffixes.join("+"))
+        format!("{stem}~{}.{}", next.last_suffix, next.plain_suffixes.join("."))
     }
 
     fn at_stem(stem: &str) -> Self {

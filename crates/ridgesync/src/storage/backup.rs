@@ -57,6 +57,10 @@ pub fn create_backup(
     output_directory: &Path,
     mut on_progress: impl FnMut(u64, u64),
 ) -> Result<BackupReport> {
+    // SQLite reads a relative path that starts with `file:` as a URI.
+    let resolve_path = |path| std::path::absolute(path).map_err(Error::for_path("resolve", path));
+    let (data_directory, output_directory) =
+        (&resolve_path(data_directory)?, &resolve_path(output_directory)?);
     let info = read_device_info(data_directory)?;
     let lock = lock_output_directory(data_directory, output_directory)?;
     let result = copy_data_directory(data_directory, &lock, &info, &mut on_progress);
@@ -73,9 +77,7 @@ pub fn create_backup(
 fn lock_output_directory(data_directory: &Path, output_directory: &Path) -> Result<DirectoryLock> {
     check_empty_directory("output directory", output_directory)?;
     let source = fs::canonicalize(data_directory).map_err(Error::for_path("resolve", data_directory))?;
-    let target =
-        std::path::absolute(output_directory).map_err(Error::for_path("resolve", output_directory))?;
-    if target
+    if output_directory
         .ancestors()
         .find_map(|path| fs::canonicalize(path).ok())
         .is_some_and(|path| path.starts_with(&source))
@@ -85,7 +87,11 @@ fn lock_output_directory(data_directory: &Path, output_directory: &Path) -> Resu
             "output directory {output} is inside data directory {data}"
         )));
     }
-    create_private_directory(output_directory).map_err(Error::for_path("create", output_directory))?;
+    if !output_directory.exists() {
+        create_private_directory(output_directory)
+            .and_then(|()| sync_parent_directory(output_directory))
+            .map_err(Error::for_path("create", output_directory))?;
+    }
     let lock = DirectoryLock::acquire(output_directory)?;
     // Fails if a concurrent backup has finished since the check.
     let store_directory = output_directory.join(STORE_DIRECTORY_NAME);
@@ -127,7 +133,6 @@ fn copy_data_directory(
     sync_directory(&target.join(store_directory))
         .and_then(|()| sync_directory(target))
         .and_then(|()| replace_file(&identity_path, &identity))
-        .and_then(|()| sync_parent_directory(target))
         .map(|()| measure_path(target))
         .map_err(Error::for_path("write to", target))
 }

@@ -77,6 +77,14 @@ impl<'a> Record<'a> {
     }
 }
 
+/// The device that has written the bundle which begins with `start`. That is [`Header::source`], the first field of the first record.
+pub fn read_bundle_source(start: &[u8]) -> Result<DeviceId, DecodeError> {
+    match postcard::take_from_bytes::<(u64, u32, DeviceId)>(start) {
+        Ok(((_length, 0, source), _)) => Ok(source),
+        _ => Err(DecodeError::Malformed("a bundle does not start with its header")),
+    }
+}
+
 pub(super) fn encode_set<Set: WireSet>(set: &Set, reference: &Set) -> Vec<u8> {
     set.encode(reference, Encoding::Plain)
 }

@@ -11,5 +11,5 @@ mod import;
 pub use self::custody::ReplyTarget;
 pub(super) use self::export::export_answer;
 pub use self::export::{BundleContents, BundleError};
-pub use self::format::MAX_BUNDLE_LENGTH;
+pub use self::format::{MAX_BUNDLE_LENGTH, read_bundle_source};
 pub use self::import::{BundleImport, BundleOutcome};

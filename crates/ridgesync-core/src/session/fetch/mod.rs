@@ -87,6 +87,8 @@ pub(super) struct Fetch {
     history_retry: Option<(u64, u64)>,
     /// Whether the request for offered copies waits for an attachment.
     postpones_offered_copies: bool,
+    /// Whether an offer has arrived while the response to the previous one was open.
+    is_offer_renewed: bool,
 }
 
 impl Fetch {
@@ -125,7 +127,10 @@ impl Fetch {
     /// Lists the needs for relay data again, since an offer of second copies can follow the end of their round.
     pub fn renew_offered_copies(&mut self) {
         if let Some(round) = &mut self.rounds[RELAY] {
-            round.asked.remove(&OFFERED_COPIES);
+            if !self.streams.contains_key(&OFFERED_COPIES) {
+                round.asked.remove(&OFFERED_COPIES);
+            }
+            self.is_offer_renewed = self.streams.contains_key(&OFFERED_COPIES);
             round.is_listed = false;
         }
     }
@@ -695,7 +700,8 @@ impl Fetch {
         }
         let asked = round.asked.get_mut(&stream).expect("the round has made the request");
         asked.count -= u32::from(is_continued);
-        asked.is_repeated = is_continued || (has_failed && asked.count < MAX_REQUEST_COUNT);
+        let is_renewed = stream == OFFERED_COPIES && std::mem::take(&mut self.is_offer_renewed);
+        asked.is_repeated = is_continued || is_renewed || (has_failed && asked.count < MAX_REQUEST_COUNT);
         let is_repeated = asked.is_repeated;
         if matches!(stream, ACTIVE | CUSTODY) && !is_repeated && !state.needs_rebase() {
             self.has_backlog &= self.streams.contains_key(&ACTIVE) || self.streams.contains_key(&CUSTODY);
