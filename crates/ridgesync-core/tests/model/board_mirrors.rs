@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::Rng;
-use ridgesync_core::items::BoardState;
+use ridgesync_core::items::{BoardState, Slot};
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{Delivery, MemoryStore, RecoveryState, Replica, View};
 
@@ -60,14 +60,22 @@ impl Execution {
         replica.flush().unwrap();
         // A recovery repairs the due slots, which changes each slot with one of their ids.
         let due_ids = BTreeSet::from_iter(view.boards().values().flat_map(|slots| slots.due_items()));
-        let list_other_slots = |slots: &BoardState| {
-            let slots = slots.slots().filter(|slot| !due_ids.contains(slot.id()));
-            Vec::from_iter(slots.map(|slot| slot.as_bytes().to_vec()))
-        };
         let rebuilt = replica.view();
         for &board in &self.boards {
             let Ok(expected) = view.get_board(board) else { continue };
             let actual = rebuilt.get_board(board).unwrap();
+            // The repair can also pass the plain id to a slot that had a suffix.
+            let list_other_slots = |slots: &BoardState| {
+                let is_repaired = |slot: &&Slot| {
+                    due_ids.contains(expected.get_slot_by_key(slot.key()).unwrap_or(slot).id())
+                };
+                let encode_slot =
+                    |slot: &Slot| match due_ids.contains(str::from_utf8(slot.id_bytes()).unwrap()) {
+                        true => slot.with_suffix(false).as_bytes().to_vec(),
+                        false => slot.as_bytes().to_vec(),
+                    };
+                Vec::from_iter(slots.slots().filter(|slot| !is_repaired(slot)).map(encode_slot))
+            };
             assert_eq!(list_other_slots(actual), list_other_slots(expected), "board {board}");
             if !actual.slots().any(|slot| due_ids.contains(slot.id())) {
                 assert_eq!(actual, expected);
