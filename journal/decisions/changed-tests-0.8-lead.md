@@ -1,0 +1,11 @@
+# Tests changed with protocol 8 and the moves
+
+> Three tests of deleted mechanisms are gone, one limit is restored, and one model check allows a repair to pass an id on.
+
+| test | change | reason |
+|---|---|---|
+| `wire::every_message_has_its_frozen_bytes`, `frames.hex` | Deleted | Protocol 8 refuses other versions, so no message is frozen while it is unreleased. **Before the release, pin the bytes again,** so that a later change without a new version fails. |
+| `wire::messages_and_fields_of_a_later_release_are_skipped` | Replaced by `a_message_of_an_unknown_kind_is_an_error` | The skipping is deleted. |
+| `meetings::devices_with_different_codecs_catch_up_and_join_in_the_plain_encoding`, the model's `has_codec`, and the plain counts in `plain_sets_round_trip` | Deleted | Codec negotiation is deleted. Bundles still use the plain sets. Without the draw of `has_codec`, each seed of the model has another execution. |
+| `simulate/link_check.rs` | `MAX_UPLOAD_WAIT_BYTES` is 512 KiB again | It had been raised with the engine's limit. |
+| `model::board_mirrors::rebuild_tablet` | A slot that shares its id with a due task is compared without its suffix | Seed 164 of the clock model: the recovery's repair moved the due task `b` away, so its namesake `b~6c453a72` became `b`. The old filter then dropped that slot on one side only. All its other bytes are still compared. |
