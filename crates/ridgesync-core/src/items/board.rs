@@ -276,11 +276,7 @@ impl BoardState {
     pub(crate) fn copy_slots<'a>(&mut self, source: &Self, keys: impl Iterator<Item = ItemKey<'a>>) {
         for slot in keys.filter_map(|key| source.get_slot_by_key(key)) {
             self.replace_slot(self.slots.find(slot.key()), slot.clone());
-            if self.slots_with_id(slot.id_bytes()).any(Slot::is_due) {
-                self.due_ids.insert(to_str(slot.id_bytes()).into());
-            } else {
-                self.due_ids.remove(to_str(slot.id_bytes()));
-            }
+            self.update_due_id(slot.id_bytes());
             self.assign_suffixes(slot.id_bytes());
         }
     }
@@ -392,20 +388,25 @@ impl BoardState {
     }
 
     #[inline]
-    fn put_slot(&mut self, position: Position, slot: Slot) {
+    pub(super) fn put_slot(&mut self, position: Position, slot: Slot) {
         let has_namesake = self.slots.has_neighbor_with_id(position, slot.id_bytes())
             || self.is_taken_by_suffix(slot.id_bytes());
         let was_due = self.slots.get(position).is_some_and(Slot::is_due);
         let changed = (has_namesake || was_due != slot.is_due()).then(|| slot.clone());
         self.replace_slot(position, slot);
         let Some(id) = changed.as_ref().map(Slot::id_bytes) else { return };
+        self.update_due_id(id);
+        if has_namesake {
+            self.assign_suffixes(id);
+        }
+    }
+
+    /// Lists `id` as due exactly if one of its slots is.
+    pub(super) fn update_due_id(&mut self, id: &[u8]) {
         if self.slots_with_id(id).any(Slot::is_due) {
             self.due_ids.insert(to_str(id).into());
         } else {
             self.due_ids.remove(to_str(id));
-        }
-        if has_namesake {
-            self.assign_suffixes(id);
         }
     }
 

@@ -139,6 +139,20 @@ impl SlotList {
         }
     }
 
+    /// Removes and returns the slot at `position`, which must come from [`SlotList::find`].
+    pub fn remove(&mut self, position: Position) -> Option<Slot> {
+        self.get(position)?;
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let chunk = Chunk::make_slots_mut(&mut chunks[position.chunk_index]);
+        let removed = chunk.remove(position.slot_index).slot;
+        if chunk.is_empty() {
+            chunks.remove(position.chunk_index);
+        }
+        self.length -= 1;
+        self.byte_count -= removed.as_bytes().len() as u64;
+        Some(removed)
+    }
+
     /// Appends `slot`, whose key must exceed all others.
     pub fn push(&mut self, slot: Slot) {
         self.byte_count += slot.as_bytes().len() as u64;

@@ -6,6 +6,7 @@
 mod board_versions;
 mod checksum;
 mod delta;
+mod installation;
 mod plain;
 mod store;
 #[cfg(test)]

@@ -149,6 +149,14 @@ impl Network {
         }
     }
 
+    /// Adds `entries` to those that `device` has applied, without changing its boards.
+    pub fn mark_applied(&mut self, device: usize, entries: &BTreeSet<usize>) {
+        let device = &mut self.devices[device];
+        device.applied.extend(entries);
+        device.last_stamp =
+            entries.iter().map(|&index| self.log[index].stamp).fold(device.last_stamp, Stamp::max);
+    }
+
     /// Brings `device` up to date with `archive` by coalesced steps of `step_length` entries, after `archive` has
     /// received those of its entries whose index is below `upload_end`.
     pub fn deliver_coalesced(

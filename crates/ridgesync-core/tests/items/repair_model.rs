@@ -1,6 +1,8 @@
 //! Random executions on one id and several partial replicas. Every device is judged after every step, against the
 //! clients' operations.
 
+mod epoch_deltas;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
@@ -229,7 +231,8 @@ impl Execution {
         let boards = &network.devices[device].boards;
         let (&board, state) = boards.iter().choose(rng).unwrap();
         let name = *["a", "b", "c"].choose(rng).unwrap();
-        let id = state.slots().filter(|slot| slot.is_located()).choose(rng).map(Slot::id);
+        let is_task = |slot: &&Slot| slot.is_located() && slot.parse().counters.is_empty();
+        let id = state.slots().filter(is_task).choose(rng).map(Slot::id);
         let is_reachable =
             |to: &&BoardId| **to != board && self.workload.get_twin(**to) == self.workload.get_twin(board);
         let operation = match (rng.random_range(0..20), id) {
