@@ -21,5 +21,5 @@ for camera, name in (("north", "IMG_0001.JPG"), ("south", "IMG_0002.JPG" if IS_C
 fields = crew.read_items(board)["line-7"]["fields"]
 check_condition(len(fields) == 2, f"two photos were added, and the item has {fields}")
 if not IS_CONTROL:
-    expected_names = {f"IMG_0001-{reference['blob'][:6]}.JPG" for reference in fields.values()}
-    check_condition(set(fields) == expected_names, f"the fields are {sorted(fields)}, expected {expected_names}")
+    names = [reference.get("name") for reference in fields.values()]
+    check_condition(names == ["IMG_0001.JPG"] * 2, f"the references have the names {names}")

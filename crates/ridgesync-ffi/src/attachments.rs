@@ -16,12 +16,22 @@ pub struct Blob {
     pub hash: BlobHash,
     /// Its length in bytes.
     pub size: u64,
+    /// The file's name. On a restricted board it is encrypted, unlike the field's name.
+    #[uniffi(default = None)]
+    pub name: Option<String>,
+}
+
+impl Blob {
+    fn into_reference(self) -> Result<BlobReference, String> {
+        let reference = BlobReference::new(self.hash, self.size)?;
+        self.name.map_or(Ok(reference.clone()), |name| reference.with_name(&name))
+    }
 }
 
 uniffi::custom_type!(BlobReference, Blob, {
     remote,
-    lower: |reference| Blob { hash: reference.hash(), size: reference.size() },
-    try_lift: |blob| Ok(BlobReference::new(blob.hash, blob.size).map_err(|error| RidgesyncError::new("invalid_request", error))?),
+    lower: |reference| Blob { hash: reference.hash(), size: reference.size(), name: reference.name() },
+    try_lift: |blob| Ok(blob.into_reference().map_err(|error| RidgesyncError::new("invalid_request", error))?),
 });
 
 /// Where an attachment is, as far as this device knows.

@@ -24,6 +24,8 @@ pub struct BlobReference {
     blob: String,
     /// Its length in bytes.
     size: u64,
+    /// The file's name. On a restricted board it is encrypted, unlike the field's name.
+    name: Option<String>,
 }
 
 /// One step of a transaction.

@@ -8,18 +8,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
 use ridgesync::attachments::{AttachmentState, AttachmentStatus};
-use ridgesync::core::items::{BlobHash, BlobReference, Operation, Value};
+use ridgesync::core::items::{BlobHash, BlobReference};
 use ridgesync::http::client::{AttachmentResponse, Client};
 use serde_json::json;
 
+use super::attachment_field::{attach_to_new_field, set_attachment_field};
 use crate::directory::Directory;
 use crate::input::open_file;
 use crate::output::{Output, create_progress_bar, set_progress_length};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-
-const HASH_DIGIT_COUNT: usize = 6;
-const MAX_FIELD_NAME_CHARACTER_COUNT: usize = 57;
 
 #[derive(clap::Args)]
 pub struct AttachmentArguments {
@@ -37,7 +35,7 @@ enum AttachmentCommand {
         /// Also set a field of this item to that value
         #[arg(long)]
         item: Option<String>,
-        /// The field's name [default: the file's name, with six digits of its hash]
+        /// The field's name, which is never encrypted [default: a new field, with the file's name in its value]
         #[arg(long, value_name = "NAME", requires = "item")]
         field: Option<String>,
         /// The item's board, by name or id [default: the only board that shows the item]
@@ -86,10 +84,14 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
             // A file for a mistyped item would travel all the same.
             client.get_item(board, &item)?;
             let reference = client.add_attachment(&file)?;
-            let field = field.unwrap_or_else(|| format_field_name(&path, reference.hash()));
-            let fields = [(field.clone(), Some(Value::Blob(reference.clone())))].into();
-            let id = client.commit(&[Operation::Set { board, item: item.clone(), fields }], None)?;
-            let value = json!({"blob": reference.hash(), "size": reference.size(), "transaction": id});
+            let (field, reference, id) = match field {
+                Some(field) => {
+                    let id = set_attachment_field(client, (board, &item), &field, &reference, &[])?;
+                    (field, reference, id)
+                }
+                None => attach_to_new_field(client, (board, &item), &reference, &path)?,
+            };
+            let value = json!({"blob": reference.hash(), "size": reference.size(), "field": field, "transaction": id});
             output.print(&value, || {
                 format!("Set {field:?} of item {item:?} to {reference} in transaction {id}.")
             })
@@ -114,15 +116,6 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
             output.print(&json!({}), || "This device no longer stores or requests the attachment.".to_owned())
         }
     }
-}
-
-/// Cameras reuse file names, so the name has digits of `hash` before its extension, as in the console.
-fn format_field_name(path: &Path, hash: BlobHash) -> String {
-    let stem = path.file_stem().unwrap_or_default().to_string_lossy();
-    let extension = path.extension().map(|text| format!(".{}", text.to_string_lossy())).unwrap_or_default();
-    let characters =
-        Vec::from_iter(format!("{stem}-{}{extension}", &hash.to_string()[..HASH_DIGIT_COUNT]).chars());
-    String::from_iter(&characters[characters.len().saturating_sub(MAX_FIELD_NAME_CHARACTER_COUNT)..])
 }
 
 fn parse_hash(text: &str) -> Result<BlobHash, String> {

@@ -4,6 +4,7 @@ pub mod access;
 pub mod alert;
 pub mod assignment;
 pub mod attachment;
+mod attachment_field;
 pub mod backup;
 pub mod board;
 pub mod bundle;

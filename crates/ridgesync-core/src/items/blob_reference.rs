@@ -13,14 +13,17 @@ use super::ValueRef;
 /// The longest attachment, in bytes: 100 MiB.
 pub const MAX_BLOB_SIZE: u64 = 100 << 20;
 
-/// The hash follows in lowercase hexadecimal digits, and then a space and the size in decimal digits.
+/// The longest file name in a reference, in bytes.
+const MAX_NAME_LENGTH: usize = 1024;
+
+/// The hash follows in lowercase hexadecimal digits, a space and the size in decimal digits, and then `/` and the name, if any.
 const MARKER: u8 = 0xff;
 
 /// The SHA-256 of an attachment's bytes. It is also the secret that decrypts them.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct BlobHash(pub [u8; 32]);
 
-/// `{"blob":HASH,"size":N}` in JSON.
+/// `{"blob":HASH,"size":N}` in JSON, with an optional `"name"`.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "ReferenceFields", try_from = "ReferenceFields")]
 pub struct BlobReference(Box<[u8]>);
@@ -30,6 +33,8 @@ pub struct BlobReference(Box<[u8]>);
 struct ReferenceFields {
     blob: BlobHash,
     size: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    name: Option<String>,
 }
 
 impl BlobReference {
@@ -41,12 +46,21 @@ impl BlobReference {
         Ok(Self([&[MARKER], format!("{hash} {size}").as_bytes()].concat().into()))
     }
 
+    /// The same attachment with the file name `name`. As a part of the value, that is encrypted on a restricted board.
+    pub fn with_name(&self, name: &str) -> Result<Self, String> {
+        if !(1..=MAX_NAME_LENGTH).contains(&name.len()) || name.contains(['/', '\0']) {
+            return Err(format!(
+                "name {name:.100?} is no file name: expected 1 to {MAX_NAME_LENGTH} bytes without '/' or NUL"
+            ));
+        }
+        Ok(Self([self.get_unnamed_bytes(), b"/", name.as_bytes()].concat().into()))
+    }
+
     /// The reference that the stored `value` is, if any.
     #[inline]
     pub fn from_value(value: ValueRef<'_>) -> Option<Self> {
         let ValueRef::Text(bytes @ [MARKER, ..]) = value else { return None };
-        let ReferenceFields { blob, size } = parse_fields(bytes)?;
-        Self::new(blob, size).ok().filter(|canonical| *canonical.0 == *bytes)
+        Self::try_from(parse_fields(bytes)?).ok().filter(|canonical| *canonical.0 == *bytes)
     }
 
     /// The attachment's hash.
@@ -59,6 +73,16 @@ impl BlobReference {
         self.get_fields().size
     }
 
+    /// The file's name, as the writer of the reference has stated it.
+    pub fn name(&self) -> Option<String> {
+        self.get_fields().name
+    }
+
+    /// The stored form without the name. It is equal for all references to one attachment.
+    pub fn get_unnamed_bytes(&self) -> &[u8] {
+        self.0.split(|&byte| byte == b'/').next().expect("`split` yields at least one part")
+    }
+
     pub(super) fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -69,8 +93,10 @@ impl BlobReference {
 }
 
 fn parse_fields(bytes: &[u8]) -> Option<ReferenceFields> {
-    let (hash, size) = str::from_utf8(&bytes[1..]).ok()?.split_once(' ')?;
-    Some(ReferenceFields { blob: hash.parse().ok()?, size: size.parse().ok()? })
+    let (hash, rest) = str::from_utf8(&bytes[1..]).ok()?.split_once(' ')?;
+    let (size, name) =
+        rest.split_once('/').map_or((rest, None), |(size, name)| (size, Some(name.to_owned())));
+    Some(ReferenceFields { blob: hash.parse().ok()?, size: size.parse().ok()?, name })
 }
 
 impl From<BlobReference> for ReferenceFields {
@@ -82,15 +108,30 @@ impl From<BlobReference> for ReferenceFields {
 impl TryFrom<ReferenceFields> for BlobReference {
     type Error = String;
 
-    fn try_from(ReferenceFields { blob, size }: ReferenceFields) -> Result<Self, String> {
-        Self::new(blob, size)
+    fn try_from(ReferenceFields { blob, size, name }: ReferenceFields) -> Result<Self, String> {
+        let reference = Self::new(blob, size)?;
+        match name {
+            Some(name) => reference.with_name(&name),
+            None => Ok(reference),
+        }
     }
 }
 
 /// Its JSON form.
 impl fmt::Display for BlobReference {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, r#"{{"blob":"{}","size":{}}}"#, self.hash(), self.size())
+        let ReferenceFields { blob, size, name } = self.get_fields();
+        write!(formatter, r#"{{"blob":"{blob}","size":{size}"#)?;
+        if let Some(name) = name {
+            formatter.write_str(r#","name":""#)?;
+            name.chars().try_for_each(|character| match character {
+                '"' | '\\' => write!(formatter, "\\{character}"),
+                ..' ' => write!(formatter, "\\u{:04x}", u32::from(character)),
+                _ => write!(formatter, "{character}"),
+            })?;
+            formatter.write_str("\"")?;
+        }
+        formatter.write_str("}")
     }
 }
 

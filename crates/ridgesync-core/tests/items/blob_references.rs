@@ -13,6 +13,19 @@ fn a_reference_keeps_its_type_and_no_text_becomes_one() {
 }
 
 #[test]
+fn a_reference_keeps_its_file_name() {
+    let unnamed = BlobReference::new("0a".repeat(32).parse().unwrap(), 5).unwrap();
+    for name in ["map.pdf", " 7 \"a\"\n\\é🔥 ", &"x".repeat(1024)] {
+        let json = json!({"blob": "0a".repeat(32), "size": 5, "name": name});
+        let value: Value = serde_json::from_value(json.clone()).unwrap();
+        let stored = BlobReference::from_value(value.as_ref()).unwrap();
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&stored.to_string()).unwrap(), json);
+        assert_eq!(stored.get_unnamed_bytes(), unnamed.get_unnamed_bytes());
+        assert_eq!(stored, unnamed.with_name("other").unwrap().with_name(name).unwrap());
+    }
+}
+
+#[test]
 fn other_objects_and_other_stored_forms_are_refused() {
     let hash = "0a".repeat(32);
     for json in [
@@ -20,7 +33,10 @@ fn other_objects_and_other_stored_forms_are_refused() {
         json!({"blob": hash}),
         json!({"blob": "0a", "size": 1}),
         json!({"blob": hash, "size": MAX_BLOB_SIZE + 1}),
-        json!({"blob": hash, "size": 1, "name": "map"}),
+        json!({"blob": hash, "size": 1, "title": "map"}),
+        json!({"blob": hash, "size": 1, "name": ""}),
+        json!({"blob": hash, "size": 1, "name": "../map"}),
+        json!({"blob": hash, "size": 1, "name": "x".repeat(1025)}),
     ] {
         assert!(serde_json::from_value::<Value>(json.clone()).is_err(), "{json}");
     }

@@ -371,7 +371,8 @@ class BindingsTest(unittest.TestCase):
         source, copy = self.directory / "map.pdf", self.directory / "copy.pdf"
         source.write_bytes(b"contour" * 20_000)
         blob = self.dispatcher.add_attachment(str(source))
-        self.assertEqual(blob.size, 140_000)
+        self.assertEqual((blob.size, blob.name), (140_000, None))
+        blob.name = source.name
         self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {"map": Value.BLOB(blob)}, {})])
         self.crew.change_replica_set(join=[self.tasks])
         self.assertFalse(self.crew.save_attachment(blob.hash, str(copy)))

@@ -1,6 +1,6 @@
 // The client of the node's HTTP API. The token travels only in the Authorization header.
 
-/** @typedef {{blob: string, size: number}} BlobReference */
+/** @typedef {{blob: string, size: number, name?: string}} BlobReference */
 /** @typedef {string | number | bigint | boolean | BlobReference} Value */
 /** @typedef {Record<string, Value>} Fields */
 /** @typedef {"task" | "supply"} ItemKind */

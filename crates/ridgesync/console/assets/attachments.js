@@ -1,22 +1,21 @@
 // Attachments: the button that saves one, and the form that adds one to an item.
 
-import { exchangeFile, getJson } from "./api.js";
+import { exchangeFile, getJson, locateItem } from "./api.js";
 import { createField } from "./controls.js";
 import { createButton, formatError, saveFile } from "./dom.js";
 import { formatBytes, formatTitle, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 import { showNotice } from "./notices.js";
+import { loadStatus } from "./status.js";
 
-/** @import {BlobReference, Item} from "./api.js" */
+/** @import {BlobReference, Item, ItemLocation} from "./api.js" */
 /** @typedef {{state: string, size: number | null, received_bytes: number, lacks_room?: boolean}} AttachmentStatus */
 
 const MAX_SIZE = 100 * 2 ** 20;
-/** Cameras reuse file names, so a field's name has this many digits of the hash. */
-const HASH_DIGIT_COUNT = 6;
-const MAX_NAME_LENGTH = 50;
 
-/** @param {string} name @param {BlobReference} reference */
-export function createAttachmentButton(name, reference) {
+/** @param {string} field @param {BlobReference} reference */
+export function createAttachmentButton(field, reference) {
+  const name = reference.name ?? field;
   const showError = (/** @type {unknown} */ error) => showNotice("write", formatError(error), "failure");
   const label = `${isolateText(name)} (${formatBytes(reference.size)})`;
   return createButton(label, () => saveAttachment(name, reference).catch(showError), { className: "attachment" });
@@ -29,19 +28,32 @@ export function openAttachForm(board, item) {
     const [content] = file.input.files ?? [];
     if (content.size > MAX_SIZE)
       throw new Error(`The file has ${formatBytes(content.size)}, and the limit is ${formatBytes(MAX_SIZE)}.`);
-    /** @type {BlobReference} */
-    const reference = JSON.parse(await (await exchangeFile("POST", "v1/blobs", content)).text());
-    const suffix = `-${reference.blob.slice(0, HASH_DIGIT_COUNT)}`;
-    const name = [...content.name]
-      .slice(-MAX_NAME_LENGTH)
-      .join("")
-      .replace(/(\.[^.]*)?$/, `${suffix}$1`);
+    const { blob, size } = JSON.parse(await (await exchangeFile("POST", "v1/blobs", content)).text());
+    const reference = { blob, size, name: content.name };
+    const [status, current] = await Promise.all([loadStatus(), locateItem(board, item)]);
+    if (!current) throw new Error("The item was deleted, or moved to a board that is not here.");
+    const field = chooseField(current, status.attachment_field_prefix, reference);
+    const target = { board, item: item.id };
     await form.commit(
-      `attachment ${isolateText(name)} of ${formatTitle(item)}`,
-      [{ op: "set", board, item: item.id, fields: { [name]: reference } }],
+      `attachment ${isolateText(content.name)} of ${formatTitle(item)}`,
+      [{ op: "set", ...target, fields: { [field]: reference } }],
       [item.tags.identity],
+      [{ ...target, fields: { [field]: current.fields[field] ?? null } }],
     );
   });
+}
+
+/**
+ * Returns the field that already has `reference`, or else `prefix` with the lowest free number. Field names are never
+ * encrypted, so none depends on the file.
+ * @param {ItemLocation} item @param {string} prefix @param {BlobReference} reference
+ */
+function chooseField({ fields, missing_fields: missingFields }, prefix, { blob, name }) {
+  for (const [field, value] of Object.entries(fields))
+    if (typeof value === "object" && value.blob === blob && value.name === name) return field;
+  let number = 1;
+  while (prefix + number in fields || missingFields.includes(prefix + number)) number++;
+  return prefix + number;
 }
 
 /** The browser gets it as a download, so no content runs in the console's origin. @param {string} name @param {BlobReference} reference */

@@ -18,7 +18,8 @@ export function isolateText(value) {
 
 /** @param {Value} value */
 export function formatValue(value) {
-  return typeof value === "object" ? `attachment of ${formatBytes(value.size)}` : String(value);
+  if (typeof value !== "object") return String(value);
+  return value.name ? `${value.name} (${formatBytes(value.size)})` : `attachment of ${formatBytes(value.size)}`;
 }
 
 /** @param {Pick<Item, "fields">} item */

@@ -19,7 +19,7 @@ test("a file is attached, requested on another device, saved, kept by an edit an
   await engine.syncWith(hq, [board]);
 
   const { page, assertClean } = await openBoard(context, engine, "Division A");
-  const button = page.getByRole("button", { name: "-ba7816.html (3 B)" });
+  const button = page.getByRole("button", { name: "map of division A .html (3 B)" });
   await button.tap();
   await page.getByText("is requested, and 0 B of 3 B are here").waitFor();
   await checkLayout(page, "attachment");

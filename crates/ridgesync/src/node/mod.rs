@@ -74,6 +74,7 @@ struct NodeState {
     peers: Peers,
     commit_count: AtomicU64,
     item_ids: Mutex<ItemIdGenerator>,
+    lineage: u64,
     history_index: Arc<HistoryIndex>,
     query_dispatcher: Arc<query::Dispatcher>,
     final_link_save: Once,
@@ -188,6 +189,7 @@ impl Node {
             network,
             commit_count: AtomicU64::new(0),
             item_ids,
+            lineage,
             history_index,
             query_dispatcher,
             final_link_save: Once::new(),
@@ -454,6 +456,7 @@ impl Node {
             uplink_quota_bytes: self.host().links.quota_bytes,
             device_names: self.writer().list_peer_names(),
             attachments,
+            attachment_field_prefix: format!("attachment-{:08x}-", self.0.lineage as u32),
             disk,
             totals: Totals {
                 commit_count: self.0.commit_count.load(Ordering::Relaxed),

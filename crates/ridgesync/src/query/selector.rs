@@ -63,7 +63,7 @@ impl Selector {
     }
 
     /// Searches the id, the counts and the field values, except the outdated ones of `missing_fields`. For an attachment it
-    /// searches the field's name, which is that of the file.
+    /// searches the file's name, or without one the field's.
     fn is_found(&mut self, slot: &Slot, missing_fields: &[String]) -> bool {
         let data = &slot.parse_shown();
         let is_id_skipped = self.searched_generated_id.as_ref().is_some_and(|searched| {
@@ -75,8 +75,10 @@ impl Selector {
         let fields = list_fields(data)
             .filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
         let values = fields.map(|(name, value)| match value {
-            _ if BlobReference::from_value(value).is_some() => decode_text(name).into(),
-            ValueRef::Text(text) => decode_text(text).into(),
+            ValueRef::Text(text) => match BlobReference::from_value(value) {
+                Some(reference) => reference.name().map_or(decode_text(name).into(), Cow::Owned),
+                None => decode_text(text).into(),
+            },
             ValueRef::Int(integer) => integer.to_string().into(),
             // The command line shows 1e-6, and the console 0.000001.
             ValueRef::Float(bits) if CONSOLE_DECIMAL_RANGE.contains(&f64::from_bits(bits).abs()) => {

@@ -41,7 +41,7 @@ pub(super) enum ValueKey {
     /// The integer part tells apart the 64-bit integers that round to one `f64`.
     Number(f64, i128),
     Text(String),
-    /// The stored form of a [`BlobReference`].
+    /// The stored form of a [`BlobReference`], without its name.
     Blob(Vec<u8>),
 }
 
@@ -53,8 +53,10 @@ impl ValueKey {
             ValueRef::Int(value) => Self::Number(value as f64, value.into()),
             ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
             ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
-            ValueRef::Text(bytes) if BlobReference::from_value(value).is_some() => Self::Blob(bytes.into()),
-            ValueRef::Text(text) => Self::Text(fold_text(decode_text(text), accents)),
+            ValueRef::Text(text) => match BlobReference::from_value(value) {
+                Some(reference) => Self::Blob(reference.get_unnamed_bytes().into()),
+                None => Self::Text(fold_text(decode_text(text), accents)),
+            },
         })
     }
 
