@@ -30,6 +30,7 @@ mod session;
 mod status;
 mod storage;
 mod supervisor;
+mod system_random;
 pub mod text;
 mod writer;
 

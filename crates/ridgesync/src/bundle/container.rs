@@ -11,6 +11,7 @@ use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, Nonce, Unboun
 use ring::digest::{self, Digest, SHA256};
 
 use super::BundleFileError;
+use crate::system_random::generate_random;
 
 /// The first bytes of every bundle file.
 pub(crate) const MAGIC: &[u8; 16] = b"ridgesync bundle";
@@ -39,7 +40,7 @@ pub(super) struct ContainerWriter<W> {
 
 impl<W: Write> ContainerWriter<W> {
     pub fn new(mut output: W, fleet: &str, passphrase: Option<&str>) -> io::Result<Self> {
-        let salt: [u8; SALT_LENGTH] = rand::random();
+        let salt: [u8; SALT_LENGTH] = generate_random();
         let flags = [FORMAT_VERSION, passphrase.is_some().into()];
         let preamble = [&MAGIC[..], &flags, fleet.as_bytes(), &salt].concat();
         output.write_all(&preamble)?;

@@ -13,6 +13,7 @@ use super::issuer::{
 };
 use super::register::{ALL_INDEXES, DeviceRecord, Register, has_devices, list_delegates, list_devices};
 use crate::files::{check_empty_directory, create_private_directory, replace_file, sync_parent_directory};
+use crate::system_random::generate_random;
 use crate::{DeviceInfo, Error, Result};
 
 /// A device to enroll.
@@ -28,7 +29,7 @@ pub struct Enrollment {
 
 /// Creates a certificate authority and an empty register in `fleet_directory`.
 pub fn init_fleet(fleet_directory: &Path) -> Result<()> {
-    init_fleet_with_seed(fleet_directory, rand::random())
+    init_fleet_with_seed(fleet_directory, generate_random())
 }
 
 /// Like [`init_fleet`], with `seed` as the authority's private key, so that several machines can create
@@ -150,7 +151,7 @@ fn issue_identities(
     enrollments: &[(DeviceId, Enrollment)],
 ) -> Result<()> {
     validate_enrollments(issuer, &register, enrollments)?;
-    let keys: Vec<_> = enrollments.par_iter().map(|_| derive_key(rand::random())).collect();
+    let keys: Vec<_> = enrollments.par_iter().map(|_| derive_key(generate_random())).collect();
     for ((device, Enrollment { data_directory, name, is_archive }), key) in enrollments.iter().zip(&keys) {
         create_private_directory(data_directory).map_err(Error::for_path("create", data_directory))?;
         register.add_record(DeviceRecord {

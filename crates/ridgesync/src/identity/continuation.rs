@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use crate::files::{open_memory_directory, open_private_file};
+use crate::system_random::generate_random;
 
 const TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 
@@ -25,7 +26,7 @@ impl TokenDirectory {
     }
 
     pub fn create_token(&self) -> Option<u64> {
-        let token = rand::random();
+        let token = generate_random();
         open_private_file(&self.get_path(token)).ok().map(|_| token)
     }
 

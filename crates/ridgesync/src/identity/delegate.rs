@@ -9,6 +9,7 @@ use super::certificate::{build_delegate_parameters, encode_pem};
 use super::issuer::{DELEGATE_FILE_NAME, Issuer, derive_key, get_public_key};
 use super::register::{DelegateRecord, Register};
 use crate::files::{check_empty_directory, create_private_directory, replace_file, sync_parent_directory};
+use crate::system_random::generate_random;
 use crate::{Error, Result};
 
 /// The most tablets that one delegate can enroll.
@@ -44,7 +45,7 @@ pub fn create_delegate(
     // The register precedes the certificate, so that a crash cannot leave a delegate that nobody can revoke.
     register.add_delegate(record.clone());
     register.save()?;
-    let key = derive_key(rand::random());
+    let key = derive_key(generate_random());
     let chain = authority.issue_chain(&build_delegate_parameters(&indexes), &get_public_key(&key));
     replace_file(&output_directory.join(DELEGATE_FILE_NAME), encode_pem(&key, &chain).as_bytes())
         .and_then(|()| sync_parent_directory(output_directory))
@@ -66,7 +67,7 @@ mod tests {
         let DelegateRecord { first, last, .. } = create_delegate(&fleet, &camp, "camp", 3).unwrap();
         assert!(!(first..=last).contains(&crate::enroll_device(&fleet, &hq, "hq", true).unwrap()));
         let (issuer, trust) = (Issuer::load(&camp).unwrap(), Identity::load(&hq).unwrap().trust);
-        let key = derive_key(rand::random());
+        let key = derive_key(generate_random());
         let issue_chain = |index: u32, is_archive| {
             let parameters = build_device_parameters(DeviceId(index), "tablet", is_archive);
             issuer.issue_chain(&parameters, &get_public_key(&key))

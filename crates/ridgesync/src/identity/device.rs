@@ -13,6 +13,7 @@ use super::issuer::parse_seed;
 use crate::files::open_private_file;
 use crate::redundant_file::{load_redundant_file, read_redundant_file};
 use crate::storage::read_intact_content;
+use crate::system_random::generate_random;
 use crate::{Error, Result};
 
 /// The device's private key, its certificate, its delegate's if it has one, and the authority's.
@@ -60,7 +61,7 @@ pub(crate) fn has_bad_sector(path: &Path, data_directory: &Path) -> bool {
 }
 
 pub(super) fn generate_token() -> String {
-    hex::encode(rand::random::<[u8; 32]>())
+    hex::encode(generate_random::<[u8; 32]>())
 }
 
 /// A device's credentials.

@@ -6,11 +6,13 @@ use std::io::ErrorKind;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 
+use rand::Rng;
 use ridgesync_core::DeviceId;
 use serde::{Deserialize, Serialize};
 
 use super::continuation::TokenDirectory;
 use crate::files::{open_private_file, replace_file};
+use crate::system_random::get_system_generator;
 use crate::{DeviceInfo, Error, Result};
 
 const REGISTER_FILE_NAME: &str = "devices.json";
@@ -245,7 +247,7 @@ impl Register {
         });
         let first = if self.indexes == ALL_INDEXES { MIN_RANDOM_INDEX } else { self.indexes.start };
         let stored_index = stored_index.filter(|index| self.indexes.contains(index));
-        Ok(stored_index.unwrap_or_else(|| rand::random_range(first..self.indexes.end)))
+        Ok(stored_index.unwrap_or_else(|| get_system_generator().random_range(first..self.indexes.end)))
     }
 
     pub(super) fn save_records(&mut self) -> Result<()> {

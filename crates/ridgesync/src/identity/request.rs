@@ -26,6 +26,7 @@ use crate::files::{
     sync_parent_directory,
 };
 use crate::storage::{read_checksummed, write_checksummed};
+use crate::system_random::generate_random;
 use crate::{Error, Result, open_replica};
 
 /// The private key of a device between its request and the completion.
@@ -68,7 +69,7 @@ pub fn request_enrollment(data_directory: &Path, name: &str) -> Result<String> {
     let key = match read_key(data_directory)? {
         Some(key) => key,
         None => {
-            let (key, path) = (derive_key(rand::random()), data_directory.join(KEY_FILE_NAME));
+            let (key, path) = (derive_key(generate_random()), data_directory.join(KEY_FILE_NAME));
             remove_temporary_file(&path);
             check_empty_directory("data directory", data_directory)?;
             create_private_directory(data_directory)

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::DeviceInfo;
 use crate::files::{open_memory_directory, open_private_file};
 use crate::storage::{read_checksummed, write_checksummed};
+use crate::system_random::generate_random;
 
 const FILE_NAMES: [&str; 2] = ["lineage", "lineage-copy"];
 const MARKER_EXTENSION: &str = "marker";
@@ -77,11 +78,11 @@ fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> (u64,
             let earlier_lineages = list_earlier_lineages(&paths, last_lineage);
             // After a kill between the writes below, no pair may continue the lineage that has ended.
             paths.iter().rev().for_each(|path| drop(fs::remove_file(path)));
-            let (verified_period, earlier_periods) = (rand::random(), [None; 4]);
-            (rand::random(), LineageEvidence { verified_period, earlier_periods, earlier_lineages })
+            let (verified_period, earlier_periods) = (generate_random(), [None; 4]);
+            (generate_random(), LineageEvidence { verified_period, earlier_periods, earlier_lineages })
         }
     };
-    let token: u64 = rand::random();
+    let token: u64 = generate_random();
     // The next start draws a new lineage if one of these is outdated, so they need no sync.
     let target = format!("{token}-{lineage}-{}", evidence.verified_period);
     if let Some(Err(error)) = token_path.map(|path| write_token(path, &target)) {
@@ -99,7 +100,7 @@ fn renew_lineage_with(data_directory: &Path, token_path: Option<&Path>) -> (u64,
 fn begin_next_period(mut evidence: LineageEvidence) -> LineageEvidence {
     evidence.earlier_periods.rotate_right(1);
     evidence.earlier_periods[0] = Some(evidence.verified_period);
-    evidence.verified_period = rand::random();
+    evidence.verified_period = generate_random();
     for (_, replacement) in evidence.earlier_lineages.iter_mut().flatten() {
         if let Replacement::AfterPeriod(_) = replacement {
             *replacement = Replacement::OnSameHost;

@@ -49,6 +49,7 @@ use crate::restricted::{BoardAccess, WriteGuard};
 use crate::session::SessionHost;
 use crate::storage::DirectoryLock;
 use crate::supervisor::Supervisor;
+use crate::system_random::generate_random;
 use crate::writer::Writer;
 use crate::{
     CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, Result, SessionStatus,
@@ -120,7 +121,7 @@ impl Node {
             tuning: crate::session::create_tuning(info.is_archive),
             lineage,
             lineage_evidence,
-            ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
+            ..ReplicaConfig::new(info.device, info.is_archive, generate_random())
         };
         let writer =
             Writer::start(lock, replica_config, access.clone(), clock.clone(), shutdown.clone()).await?;
@@ -343,7 +344,7 @@ impl Node {
 
     /// Returns an id for a new item. No other device generates it, and it syncs in far fewer bytes than a UUID.
     pub fn generate_item_id(&self) -> String {
-        self.0.item_ids.lock().generate_id(self.host().clock.now().wall_s, rand::random())
+        self.0.item_ids.lock().generate_id(self.host().clock.now().wall_s, generate_random())
     }
 
     /// Returns the outcome of the write with `request_id`, or `None` if it has not taken effect so far.

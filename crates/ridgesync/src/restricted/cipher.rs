@@ -14,6 +14,7 @@ use ring::digest::{SHA256, digest};
 use ring::hmac;
 
 use super::keys::{FIRST_KEY_ID, GroupKey, KeyId};
+use crate::system_random::generate_random;
 
 /// The longest text value on a restricted board, in bytes.
 pub const MAX_RESTRICTED_VALUE_LENGTH: usize = 196_000;
@@ -63,7 +64,7 @@ impl NonceSource {
 
     /// `target` is the item and the field that get `value`, so that equal values of one request differ.
     fn create_nonce(&self, target: [&str; 2], value: ValueRef<'_>) -> [u8; NONCE_LEN] {
-        let Some((key, request_id)) = &self.0 else { return rand::random() };
+        let Some((key, request_id)) = &self.0 else { return generate_random() };
         let input = postcard::to_stdvec(&("ridgesync nonce 1", request_id, target, value))
             .expect("every field has a known length");
         *hmac::sign(key, &input).as_ref().first_chunk().expect("SHA-256 has 32 bytes")

@@ -15,6 +15,7 @@ use super::keys::{FIRST_KEY_ID, GroupKey, KeyId};
 use super::statement::{GroupState, SignedStatement, Statement, collect_groups};
 use crate::files::replace_file;
 use crate::identity::{DeviceRecord, LockedAuthority, validate_name};
+use crate::system_random::generate_random;
 use crate::{Error, Result};
 
 const FILE_NAME: &str = "statements.json";
@@ -168,7 +169,7 @@ impl StatementFile {
         if withdrawn.is_empty() {
             return Ok(());
         }
-        let key_id = std::iter::repeat_with(rand::random)
+        let key_id = std::iter::repeat_with(generate_random)
             .find(|&id| id != FIRST_KEY_ID && !state.has_rotation(id))
             .expect("the iterator is endless");
         let derive_key = |id| GroupKey::derive(&self.authority.get_seed(), group, id);

@@ -24,6 +24,7 @@ use crate::files::remove_temporary_file;
 use crate::storage::store::{
     DirectoryLock, MIRROR_FILE_NAME, UnreadMirrors, read_mirror, read_mirror_for_recovery,
 };
+use crate::system_random::generate_random;
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
@@ -45,7 +46,7 @@ pub fn open_replica_with(
     configure: impl FnOnce(&mut ReplicaConfig),
 ) -> Result<Replica<DiskStore>> {
     let info = read_device_info(data_directory)?;
-    let mut config = ReplicaConfig::new(info.device, info.is_archive, rand::random());
+    let mut config = ReplicaConfig::new(info.device, info.is_archive, generate_random());
     configure(&mut config);
     Ok(open_or_recover(&DirectoryLock::acquire(data_directory)?, &config, Clock::new(0).now())?.0)
 }
@@ -169,7 +170,7 @@ fn open_intact(
 
 /// Each replica that is opened must get a writer id of its own.
 fn reseed(config: &ReplicaConfig) -> ReplicaConfig {
-    ReplicaConfig { seed: config.seed ^ rand::random::<u64>(), ..*config }
+    ReplicaConfig { seed: config.seed ^ generate_random::<u64>(), ..*config }
 }
 
 fn remove_directory(path: &Path) -> io::Result<()> {
