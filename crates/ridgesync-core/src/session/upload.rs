@@ -1,8 +1,9 @@
 //! The stream `UPLOAD`: entries that a tablet sends an archive before that has answered, which saves a round trip.
 
-use super::channel::{Channel, Inputs};
+use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::frames::{EntryReader, EntryWriter, LARGE_VALUE_LENGTH};
+use super::notices::count_entries_before_notices;
 use super::source::Source;
 use super::streams::UPLOAD;
 use super::wire::Response;
@@ -36,7 +37,12 @@ pub struct UploadSource {
 
 impl UploadSource {
     /// Selects the entries of the cut `from` that the archive probably lacks.
-    pub fn new(from: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) -> Result<Self, StoreError> {
+    pub fn new(
+        from: &DotSet,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<Self, StoreError> {
         let Inputs { state, store, config, .. } = *inputs;
         let (unarchived, unforwarded) =
             (from.difference(state.archived()), state.custody().collect_unforwarded());
@@ -64,6 +70,9 @@ impl UploadSource {
         let mut entries = Vec::new();
         store.scan_dots(&dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        if peer.hello.is_none() {
+            entries.truncate(count_entries_before_notices(&entries, state));
+        }
         let is_first = !is_repeated && !entries.is_empty();
         channel.deliveries.extend(is_first.then(|| CacheKey::UnconfirmedUpload.store_value(&true)));
         // The archive then shows the causal past of the entries, and so has the slots that they change.

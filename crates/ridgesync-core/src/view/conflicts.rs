@@ -40,7 +40,7 @@ impl View {
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
             .map(|mut record| {
                 if let Conflict::IgnoredImport { fields, .. } = &mut record.conflict {
-                    self.present_values(record.board, fields.values_mut());
+                    self.present_fields(record.board, fields);
                 }
                 (record.slot.key(), (record.compute_id(), record.board, record.conflict))
             })

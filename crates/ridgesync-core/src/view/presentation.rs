@@ -2,6 +2,7 @@
 //!
 //! A presentation is no part of the state, so nothing that is stored or sent can depend on it.
 
+use std::collections::BTreeMap;
 use std::fmt::Debug;
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -23,8 +24,8 @@ pub trait Presentation: Debug + Send + Sync {
     /// The access group of a board, if it has one, and whether clients are refused it.
     fn find_restriction(&self, board: StoredBoard<'_>) -> Option<Restriction>;
 
-    /// Whether nothing of a board has arrived yet that tells its access group, although it may have one.
-    fn is_group_unknown(&self, board: StoredBoard<'_>) -> bool;
+    /// Whether clients must wait for a board: nothing tells its access group yet, or the key of one of its values has not arrived.
+    fn is_withheld(&self, board: StoredBoard<'_>) -> bool;
 
     /// Whether `board` needs a grant that `device` is not known to have. Its report has `grant_hash`, from
     /// [`Session::with_grant_hash`](crate::Session::with_grant_hash).
@@ -95,6 +96,11 @@ impl View {
         Statements::new(&self.0)
     }
 
+    /// Whether an active board [can be restricted](BoardId::has_restricted_marker).
+    pub fn has_marked_boards(&self) -> bool {
+        self.0.get_client_state().active().iter().any(BoardId::has_restricted_marker)
+    }
+
     /// `board` without any presentation.
     pub fn get_stored_board(&self, board: BoardId) -> StoredBoard<'_> {
         let first_name = self.0.directory().names().get(&board).map(AsRef::as_ref);
@@ -103,16 +109,19 @@ impl View {
 
     /// The restriction of `board` under this view's presentation.
     pub fn find_restriction(&self, board: BoardId) -> Option<Restriction> {
-        self.1.as_ref()?.find_restriction(self.get_stored_board(board))
+        self.1
+            .as_ref()
+            .filter(|_| board.has_restricted_marker())?
+            .find_restriction(self.get_stored_board(board))
     }
 
-    /// Fails if this view's presentation refuses clients `board`. An active board counts as joining while its group is unknown.
+    /// Fails if this view's presentation refuses clients `board`. An active board counts as joining while it is [withheld](Presentation::is_withheld).
     pub fn check_access(&self, board: BoardId) -> Result<(), ReplicaError> {
         match self.find_restriction(board) {
             Some(Restriction { access_group, is_forbidden: true }) => {
                 Err(ReplicaError::BoardForbidden { board: Some(board), access_group })
             }
-            _ if self.is_group_unknown(board) && self.0.get_board(board).is_ok() => {
+            _ if self.is_withheld(board) && self.0.get_board(board).is_ok() => {
                 Err(ReplicaError::BoardJoining(board))
             }
             _ => Ok(()),
@@ -126,19 +135,25 @@ impl View {
         })
     }
 
-    fn is_group_unknown(&self, board: BoardId) -> bool {
-        self.1
-            .as_ref()
-            .is_some_and(|presentation| presentation.is_group_unknown(self.get_stored_board(board)))
+    fn is_withheld(&self, board: BoardId) -> bool {
+        let presentation = self.1.as_ref().filter(|_| board.has_restricted_marker());
+        presentation.is_some_and(|presentation| presentation.is_withheld(self.get_stored_board(board)))
     }
 
-    /// Replaces `values`, which are stored on `board`, by what clients see.
-    pub fn present_values<'a>(&self, board: BoardId, values: impl IntoIterator<Item = &'a mut Value>) {
-        let Some(presentation) = self.1.as_ref().filter(|_| self.find_restriction(board).is_some()) else {
-            return;
-        };
-        for value in values {
-            *value = presentation.present_value(value.clone()).unwrap_or_else(|| "\u{fffd}".into());
+    /// What clients see of `value`, which is stored on `board`. It is `None` if this device cannot decrypt it.
+    pub fn present_value(&self, board: BoardId, value: Value) -> Option<Value> {
+        match self.1.as_ref().filter(|_| self.find_restriction(board).is_some()) {
+            Some(presentation) => presentation.present_value(value),
+            None => Some(value),
+        }
+    }
+
+    /// Applies [`View::present_value`] to each of `fields`, and removes those without a result.
+    pub fn present_fields(&self, board: BoardId, fields: &mut BTreeMap<String, Value>) {
+        if self.find_restriction(board).is_some() {
+            fields.retain(|_, value| {
+                self.present_value(board, value.clone()).map(|shown| *value = shown).is_some()
+            });
         }
     }
 

@@ -44,7 +44,10 @@ pub(super) fn mark_losses(
     sort_writes(&mut registers, changes, lineages, coverage.has_later);
     // Equal values of a restricted board are sealed differently.
     for write in registers.values_mut().flatten() {
-        view.present_values(write.operation.target().0, &mut write.value);
+        let board = write.operation.target().0;
+        if let Some(value) = write.value.clone().and_then(|value| view.present_value(board, value)) {
+            write.value = Some(value);
+        }
     }
     let ancestors =
         find_proven_ancestors(changes, &registers, if coverage.has_first { coverage.page.end } else { 0 });

@@ -64,8 +64,7 @@ pub(crate) fn find_moves<'a>(
 /// The field `title` if clients see it as text, or else `name`. `fields` are stored on `board`.
 pub(crate) fn find_title(view: &View, board: BoardId, fields: &[StampedField<'_>]) -> Option<String> {
     fields.iter().rev().filter(|field| matches!(field.name, b"title" | b"name")).find_map(|field| {
-        let mut value = field.value.to_value()?;
-        view.present_values(board, [&mut value]);
+        let value = view.present_value(board, field.value.to_value()?)?;
         if let Value::Text(text) = value { Some(text) } else { None }
     })
 }

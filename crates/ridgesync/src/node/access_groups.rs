@@ -52,7 +52,7 @@ pub(super) async fn refresh_decrypted_boards(network: Arc<Network>, access: Arc<
     let mut states = network.host.writer.publisher.watch_states();
     while states.changed().await.is_ok() {
         let view = states.borrow_and_update().view.clone();
-        if !view.get_statements().is_empty() {
+        if restricted::needs_board_cache(&view) {
             let access = access.clone();
             let _ = network.host.tasks.spawn_blocking(move || drop(access.present_view(view))).await;
         } else {

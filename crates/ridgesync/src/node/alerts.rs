@@ -50,8 +50,7 @@ impl Node {
             if is_refused && !is_repeated {
                 return Err(AlertError::DeviceRevoked.into());
             }
-            let text =
-                WriteGuard::for_alert(&access, replica, request_id, boards)?.seal_alert(boards, text)?;
+            let text = WriteGuard::new(&access, replica, request_id)?.seal_alert(boards, text)?;
             Ok((replica.send_alert(boards, &text, request_id, &name, context.now)?, is_repeated))
         });
         let (id, is_repeated) = write.await?;

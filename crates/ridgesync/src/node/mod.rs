@@ -319,8 +319,12 @@ impl Node {
         let operations = Arc::new(operations);
         let (shared, access) = (operations.clone(), self.0.access.clone());
         let write = self.writer().write_once(request_id.clone(), move |context| {
-            let guard =
-                WriteGuard::for_transaction(&access, context.replica, request_id.as_deref(), &shared)?;
+            let guard = WriteGuard::for_transaction(
+                &access,
+                context.replica,
+                request_id.as_deref(),
+                (&shared, &preconditions),
+            )?;
             let sealed = guard.seal_operations(&shared)?;
             let tags = guard.check_tags(context.replica, &shared, tags.clone())?;
             context.replica.check_item_tags(&shared, &tags, request_id.as_deref())?;

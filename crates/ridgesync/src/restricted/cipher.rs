@@ -147,6 +147,16 @@ impl GroupCipher {
         postcard::from_bytes(plaintext).ok()
     }
 
+    /// Whether `text` is a value of this group that names a key which this cipher lacks.
+    pub fn lacks_key(&self, text: &[u8]) -> bool {
+        let digits =
+            text.strip_prefix(PREFIX.as_bytes()).filter(|_| GroupId::parse(text) == Some(self.group));
+        let bytes = digits.and_then(|digits| BASE64.decode(digits).ok()).unwrap_or_default();
+        let ids = bytes.get(HEADER_START_LENGTH - 1..).and_then(<[u8]>::split_first);
+        let ids = ids.and_then(|(&count, rest)| rest.get(..usize::from(count) * size_of::<KeyId>()));
+        ids.is_some_and(|ids| self.derive_value_key(ids).is_none())
+    }
+
     /// Returns `None` if one of the encoded `ids` is not among `keys`.
     fn derive_value_key(&self, ids: &[u8]) -> Option<LessSafeKey> {
         let mut ids = ids.as_chunks().0.iter().copied().map(KeyId::from_le_bytes);
@@ -211,6 +221,7 @@ mod tests {
         {
             let opened = create_cipher(group, rotation_count).open_value(text.as_bytes(), &mut buffer);
             assert_eq!(opened, Some(value).filter(|_| is_opened), "{group} {rotation_count}");
+            assert_eq!(create_cipher(group, rotation_count).lacks_key(text.as_bytes()), rotation_count == 1);
         }
         let cipher = create_cipher("medical", 2);
         for index in 0..text.len() {

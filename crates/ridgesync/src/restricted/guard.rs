@@ -20,7 +20,7 @@ type Result<T> = std::result::Result<T, ReplicaError>;
 
 /// The staged state before one write.
 pub(crate) struct WriteGuard {
-    /// `None` in a fleet without access groups, and for a repeated request, which only returns its first result.
+    /// `None` for a transaction on ordinary boards, and for a repeated request, which only returns its first result.
     state: Option<(View, Arc<Keyring>)>,
     is_repeated: bool,
     nonces: NonceSource,
@@ -42,7 +42,7 @@ impl ClosingCipher {
 
 impl BoardCipher for ClosingCipher {
     fn decrypt_board(&self, slots: &BoardState) -> BoardState {
-        decrypt_board(self.get_cipher(), self.board, slots, None)
+        decrypt_board(self.get_cipher(), self.board, slots, None).expect("the guard has checked the keys")
     }
 
     fn seal_text(&self, text: &str) -> String {
@@ -67,23 +67,34 @@ impl WriteGuard {
         replica: &mut Replica<DiskStore>,
         request_id: Option<&str>,
     ) -> Result<Self> {
-        Self::for_transaction(access, replica, request_id, &[])
+        Self::for_request(access, replica, request_id, &[])
     }
 
-    /// Like [`WriteGuard::new`], for a request that commits `operations`.
+    /// Like [`WriteGuard::new`], for a request that commits `operations` under `preconditions`.
     pub(crate) fn for_transaction(
+        access: &BoardAccess,
+        replica: &mut Replica<DiskStore>,
+        request_id: Option<&str>,
+        (operations, preconditions): (&[Operation], &[Precondition]),
+    ) -> Result<Self> {
+        let list_boards = |operation: &Operation| match *operation {
+            Operation::Move { board, to, .. } => [board, to],
+            _ => [operation.target().0; 2],
+        };
+        let checked_boards = preconditions.iter().map(|precondition| precondition.board);
+        if operations.iter().flat_map(list_boards).chain(checked_boards).any(BoardId::has_restricted_marker) {
+            return Self::for_request(access, replica, request_id, operations);
+        }
+        Ok(Self { state: None, is_repeated: false, nonces: NonceSource::new(&access.seed, None) })
+    }
+
+    fn for_request(
         access: &BoardAccess,
         replica: &mut Replica<DiskStore>,
         request_id: Option<&str>,
         operations: &[Operation],
     ) -> Result<Self> {
-        let Some(keyring) = access.get_keyring(replica.get_staged_statements()) else {
-            return Ok(Self {
-                state: None,
-                is_repeated: false,
-                nonces: NonceSource::new(&access.seed, None),
-            });
-        };
+        let keyring = access.get_keyring(replica.get_staged_statements());
         let is_repeated =
             request_id.map(|id| replica.find_request_with(id, operations)).transpose()?.flatten().is_some();
         Ok(Self {
@@ -91,20 +102,6 @@ impl WriteGuard {
             is_repeated,
             nonces: NonceSource::new(&access.seed, request_id),
         })
-    }
-
-    /// Like [`WriteGuard::new`], for an alert to `boards`. Those can be joining, on a device that has heard of no group yet.
-    pub(crate) fn for_alert(
-        access: &BoardAccess,
-        replica: &mut Replica<DiskStore>,
-        request_id: Option<&str>,
-        boards: &[BoardId],
-    ) -> Result<Self> {
-        let mut guard = Self::new(access, replica, request_id)?;
-        if !guard.is_repeated && boards.iter().any(|board| board.has_restricted_marker()) {
-            guard.state.get_or_insert_with(|| (replica.create_staged_view(), Arc::default()));
-        }
-        Ok(guard)
     }
 
     /// Fails if one of `boards` is known to be forbidden.
@@ -154,8 +151,15 @@ impl WriteGuard {
     /// Releases the staged view, and returns the cipher of `board` if that is restricted.
     pub(crate) fn into_board_cipher(self, board: BoardId) -> Result<Option<Box<dyn BoardCipher>>> {
         let group = self.find_group(board)?.map(|(group, _)| group);
-        let Some((group, (_, keyring))) = group.zip(self.state) else { return Ok(None) };
-        Ok(Some(Box::new(ClosingCipher { board, group, keyring, nonces: self.nonces })))
+        let Some((group, (view, keyring))) = group.zip(self.state) else { return Ok(None) };
+        let cipher = ClosingCipher { board, group, keyring, nonces: self.nonces };
+        if view
+            .get_board(board)
+            .is_ok_and(|slots| decrypt_board(cipher.get_cipher(), board, slots, None).is_none())
+        {
+            return Err(ReplicaError::BoardJoining(board));
+        }
+        Ok(Some(Box::new(cipher)))
     }
 
     /// The stored form of the `name` that a client expects `board` to have. Fails if a restricted board has another.
@@ -259,7 +263,7 @@ impl WriteGuard {
         let Some((_, cipher)) = self.find_group(board)? else { return Ok(None) };
         let mut slots = replica.read_staged_board(board)?;
         if let Some(slot) = slots.get_slot(item.as_bytes()).map(|slot| decrypt_slot(cipher, board, slot)) {
-            slots.overwrite_slot(slot);
+            slots.overwrite_slot(slot.ok_or(ReplicaError::BoardJoining(board))?);
         }
         Ok(Some(slots))
     }

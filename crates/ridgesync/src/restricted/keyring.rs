@@ -1,6 +1,6 @@
 //! The groups that a device knows of, the keys that it has, and which group a board belongs to.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{BoardState, ValueRef};
 use ridgesync_core::store::StoreError;
@@ -10,6 +10,7 @@ use ridgesync_core::{
 
 use super::BoardAccess;
 use super::cipher::{GroupCipher, GroupId};
+use super::keys::KeyId;
 use super::statement::{GroupState, collect_groups, hash_grants};
 use crate::DiskStore;
 
@@ -90,7 +91,8 @@ impl BoardKind {
     }
 }
 
-/// Ingests `notices`, and the keys that this device then forwards. Stages a change for the active boards that it gains or loses.
+/// Ingests `notices`, and the keys that this device then forwards. Stages a change for the active boards that it gains or loses,
+/// or gets a key of.
 pub(crate) fn ingest_notices(
     replica: &mut Replica<DiskStore>,
     notices: Vec<SignedNotice>,
@@ -113,14 +115,14 @@ pub(crate) fn ingest_notices(
         replica.ingest(Delivery::Notices(forwarded), now)?;
     }
     let later = list_granted_groups(&groups, *device);
-    let list_boards = |included: &[GroupId], excluded: &[GroupId]| {
-        let is_selected = |board: &BoardId| {
-            matches!(BoardKind::new(view.get_stored_board(*board)),
-                BoardKind::Restricted(group) if included.contains(&group) && !excluded.contains(&group))
-        };
-        view.boards().keys().copied().filter(is_selected).collect()
+    let list_boards = |is_selected: &dyn Fn(&GroupId) -> bool| {
+        let is_in_group = |board: &BoardId| matches!(BoardKind::new(view.get_stored_board(*board)), BoardKind::Restricted(group) if is_selected(&group));
+        view.boards().keys().copied().filter(is_in_group).collect()
     };
-    replica.announce_access(list_boards(&later, &earlier), list_boards(&earlier, &later));
+    replica.announce_access(
+        list_boards(&|group| later.contains_key(group) && later.get(group) != earlier.get(group)),
+        list_boards(&|group| earlier.contains_key(group) && !later.contains_key(group)),
+    );
     Ok(())
 }
 
@@ -129,20 +131,26 @@ pub(crate) fn compute_grant_hash(statements: &Statements, device: DeviceId) -> u
     hash_grants(&collect_groups(statements.iter()), device)
 }
 
-fn list_granted_groups(groups: &BTreeMap<String, GroupState>, device: DeviceId) -> Vec<GroupId> {
-    groups.iter().filter(|(_, state)| state.is_member(device)).map(|(name, _)| GroupId::new(name)).collect()
+/// The groups of which `device` is a member, with its keys of each.
+fn list_granted_groups(
+    groups: &BTreeMap<String, GroupState>,
+    device: DeviceId,
+) -> BTreeMap<GroupId, BTreeSet<KeyId>> {
+    let granted = groups.iter().filter(|(_, state)| state.is_member(device));
+    granted.map(|(name, state)| (GroupId::new(name), state.collect_key_ids(device))).collect()
 }
 
-/// The group of the first value of an item on `slots`, if there is one.
+/// The group of the first sealed value on `slots`, or `Some(None)` if they have only other values. Release 0.7.0 could store
+/// a plain value on a restricted board, so one of those proves nothing.
 fn find_first_group(slots: &BoardState) -> Option<Option<GroupId>> {
-    slots.slots().filter(|slot| !slot.id().is_empty()).find_map(|slot| {
-        let value = slot
-            .parse()
-            .content
-            .fields
-            .iter()
-            .map(|field| field.value)
-            .find(|value| *value != ValueRef::Null)?;
-        Some(if let ValueRef::Text(text) = value { GroupId::parse(text) } else { None })
-    })
+    let mut result = None;
+    for slot in slots.slots().filter(|slot| !slot.id().is_empty()) {
+        for field in slot.parse().content.fields.iter().filter(|field| field.value != ValueRef::Null) {
+            let group = if let ValueRef::Text(text) = field.value { GroupId::parse(text) } else { None };
+            if result.insert(group).is_some() {
+                return result;
+            }
+        }
+    }
+    result
 }

@@ -22,7 +22,7 @@ pub use self::issuing::{MAX_GROUP_MEMBER_COUNT, grant_access, withdraw_access, w
 use self::keyring::Keyring;
 pub(crate) use self::keyring::{compute_grant_hash, ingest_notices};
 use self::presentation::BoardCache;
-pub(crate) use self::presentation::{AlertPosition, present_changes};
+pub(crate) use self::presentation::{AlertPosition, needs_board_cache, present_changes};
 pub use self::statement::{AccessGroup, SignedStatement};
 pub(crate) use self::statement::{check_renewals, list_access_groups};
 
@@ -42,16 +42,12 @@ impl BoardAccess {
         Self { device, seed, keyring: Mutex::default(), boards: Mutex::default() }
     }
 
-    /// Returns `None` in a fleet without access groups.
-    fn get_keyring(&self, statements: Statements) -> Option<Arc<Keyring>> {
-        if statements.is_empty() {
-            return None;
-        }
+    fn get_keyring(&self, statements: Statements) -> Arc<Keyring> {
         let mut cached = self.keyring.lock();
         if !cached.0.is_same(&statements) {
             let keyring = Keyring::new(&statements, self.device, &self.seed);
             *cached = (statements, Arc::new(keyring));
         }
-        Some(cached.1.clone())
+        cached.1.clone()
     }
 }

@@ -1,4 +1,5 @@
-//! Views for clients: restricted boards are decrypted, or absent without their grant.
+//! Views for clients: restricted boards are decrypted, or absent without their grant. One with a value whose key has not
+//! arrived is withheld, as if it were joining.
 //!
 //! The decrypted boards are copies in memory, which follow the stored ones slot by slot. So queries need no knowledge of them.
 
@@ -16,9 +17,6 @@ use super::BoardAccess;
 use super::cipher::{GroupCipher, GroupId};
 use super::keyring::{BoardKind, Keyring};
 use crate::history::HistoryChange;
-
-/// Stands for a value whose key this device lacks in spite of its grant.
-const UNREADABLE_TEXT: &str = "\u{fffd}";
 
 /// What a follower of alerts has read, and with which keys.
 #[derive(Default)]
@@ -39,6 +37,8 @@ pub(super) struct BoardCache {
     decrypted_ids: BTreeSet<BoardId>,
     /// A name can arrive without a change of its board.
     unnamed_ids: BTreeSet<BoardId>,
+    /// The boards with a value whose key this device lacks in spite of its grant.
+    keyless_ids: BTreeSet<BoardId>,
 }
 
 #[derive(Debug)]
@@ -46,6 +46,7 @@ struct ClientPresentation {
     keyring: Arc<Keyring>,
     boards: BoardMap,
     decrypted: BoardMap,
+    keyless_ids: BTreeSet<BoardId>,
 }
 
 impl BoardAccess {
@@ -61,16 +62,14 @@ impl BoardAccess {
 
     /// Like [`BoardAccess::present_view`], but without any board, so that an alert never waits for their decryption.
     pub(crate) fn present_text_only(&self, view: View) -> View {
-        let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
+        let keyring = self.get_keyring(view.get_statements());
         present_text_with(view, keyring)
     }
 
     /// The alerts that are new or may have changed since `position`, which it advances. An alert can arrive before its key,
     /// and is new when that does. It is removed when its key is.
     pub(crate) fn list_changed_alerts(&self, view: View, position: &mut AlertPosition) -> Vec<AlertInfo> {
-        let Some(keyring) = self.get_keyring(view.get_statements()) else {
-            return view.list_changed_alerts(&mut position.cursor);
-        };
+        let keyring = self.get_keyring(view.get_statements());
         let earlier_keyring = std::mem::replace(&mut position.keyring, keyring.clone());
         let presented = present_text_with(view.clone(), keyring);
         let changed = presented.list_changed_alerts(&mut position.cursor);
@@ -100,23 +99,35 @@ impl BoardAccess {
     }
 
     fn build_view(&self, view: View, select: fn(&BoardCache) -> &BoardMap) -> View {
-        let Some(keyring) = self.get_keyring(view.get_statements()) else { return view };
-        let (view, mut cache) = (view.with_presentation(None), self.boards.lock());
-        cache.update(&view, &keyring);
-        view.with_presentation(Some(Arc::new(ClientPresentation {
-            keyring,
-            boards: select(&cache).clone(),
-            decrypted: cache.presented.clone(),
-        })))
+        let (keyring, view) = (self.get_keyring(view.get_statements()), view.with_presentation(None));
+        let mut presentation = ClientPresentation::new(keyring);
+        if needs_board_cache(&view) {
+            let mut cache = self.boards.lock();
+            cache.update(&view, &presentation.keyring);
+            presentation.boards = select(&cache).clone();
+            presentation.decrypted = cache.presented.clone();
+            presentation.keyless_ids = cache.keyless_ids.clone();
+        } else {
+            presentation.boards = view.boards().clone();
+        }
+        view.with_presentation(Some(Arc::new(presentation)))
     }
 }
 
+/// False if clients see the active boards of `view` as they are stored.
+pub(crate) fn needs_board_cache(view: &View) -> bool {
+    !view.get_statements().is_empty() || view.has_marked_boards()
+}
+
 fn present_text_with(view: View, keyring: Arc<Keyring>) -> View {
-    view.with_presentation(Some(Arc::new(ClientPresentation {
-        keyring,
-        boards: BoardMap::new(),
-        decrypted: BoardMap::new(),
-    })))
+    view.with_presentation(Some(Arc::new(ClientPresentation::new(keyring))))
+}
+
+impl ClientPresentation {
+    /// Without any board.
+    fn new(keyring: Arc<Keyring>) -> Self {
+        Self { keyring, boards: BoardMap::new(), decrypted: BoardMap::new(), keyless_ids: BTreeSet::new() }
+    }
 }
 
 impl BoardCache {
@@ -144,6 +155,7 @@ impl BoardCache {
         let copy = self.presented.remove(&board).filter(|_| was_decrypted);
         self.permitted.remove(&board);
         self.unnamed_ids.remove(&board);
+        self.keyless_ids.remove(&board);
         let Some(slots) = view.boards().get(&board) else { return };
         self.unnamed_ids
             .extend((stored.first_name.is_none() && board.has_restricted_marker()).then_some(board));
@@ -152,8 +164,12 @@ impl BoardCache {
             BoardKind::Unknown => return,
             BoardKind::Restricted(group) => {
                 let Some(cipher) = self.keyring.get_cipher(group) else { return };
+                let Some(copy) = decrypt_board(cipher, board, slots, earlier.zip(copy)) else {
+                    self.keyless_ids.insert(board);
+                    return;
+                };
                 self.decrypted_ids.insert(board);
-                decrypt_board(cipher, board, slots, earlier.zip(copy))
+                copy
             }
         };
         self.permitted.insert(board, slots.clone());
@@ -176,8 +192,8 @@ impl Presentation for ClientPresentation {
         Some(Restriction { access_group: self.keyring.get_name(group), is_forbidden })
     }
 
-    fn is_group_unknown(&self, board: StoredBoard<'_>) -> bool {
-        BoardKind::new(board) == BoardKind::Unknown
+    fn is_withheld(&self, board: StoredBoard<'_>) -> bool {
+        self.keyless_ids.contains(&board.id) || BoardKind::new(board) == BoardKind::Unknown
     }
 
     fn is_forbidden_on(&self, board: StoredBoard<'_>, device: DeviceId, grant_hash: u32) -> bool {
@@ -191,64 +207,66 @@ impl Presentation for ClientPresentation {
     }
 }
 
-/// Decrypts the values in the operations of `changes`, which were read from `view`.
+/// Decrypts the values in the operations of `changes`, which were read from `view`, and omits the fields whose value it cannot decrypt.
 pub(crate) fn present_changes<'a>(view: &View, changes: impl IntoIterator<Item = &'a mut HistoryChange>) {
     for HistoryChange { ops, board_ops, other_ops, lost, .. } in changes {
         for operation in
             ops.iter_mut().chain(board_ops).chain(other_ops).chain(lost.iter_mut().map(|lost| &mut lost.op))
         {
             match operation {
-                Operation::Create { board, fields, .. } => view.present_values(*board, fields.values_mut()),
-                Operation::Set { board, fields, .. } => {
-                    view.present_values(*board, fields.values_mut().flatten())
-                }
+                Operation::Create { board, fields, .. } => view.present_fields(*board, fields),
+                Operation::Set { board, fields, .. } => fields.retain(|_, value| {
+                    let Some(stored) = value.take() else { return true };
+                    *value = view.present_value(*board, stored);
+                    value.is_some()
+                }),
                 Operation::Add { .. } | Operation::Move { .. } | Operation::Delete { .. } => {}
             }
         }
     }
 }
 
-/// `slot` of `board` with its values in place of the sealed ones.
-pub(super) fn decrypt_slot(cipher: &GroupCipher, board: BoardId, slot: &Slot) -> Slot {
+/// `slot` of `board` with its values in place of the sealed ones, or `None` if the key of one has not arrived. A value that
+/// fails its authentication, which no client can write, reads as a removed field.
+pub(super) fn decrypt_slot(cipher: &GroupCipher, board: BoardId, slot: &Slot) -> Option<Slot> {
     let mut buffers = Vec::new();
     let mut data = slot.parse();
     buffers.resize(data.content.fields.len(), Vec::new());
     for (field, buffer) in data.content.fields.iter_mut().zip(&mut buffers) {
         if let Some((text, _)) = find_sealed_text(field.value) {
-            field.value = open_text(cipher, text, buffer);
+            field.value = match cipher.open_value(text, buffer) {
+                None if cipher.lacks_key(text) => return None,
+                value => value.unwrap_or(ValueRef::Null),
+            };
         }
     }
     let decrypted = data.to_slot(board, &mut Vec::with_capacity(slot.as_bytes().len()));
-    if slot.id().as_bytes() == slot.id_bytes() { decrypted } else { decrypted.with_suffix(true) }
+    Some(if slot.id().as_bytes() == slot.id_bytes() { decrypted } else { decrypted.with_suffix(true) })
 }
 
-/// `earlier` is another state of the board, and its decrypted copy.
+/// Applies [`decrypt_slot`] to all `slots`. `earlier` is another state of the board, and its decrypted copy.
 pub(super) fn decrypt_board(
     cipher: &GroupCipher,
     board: BoardId,
     slots: &BoardState,
     earlier: Option<(&BoardState, BoardState)>,
-) -> BoardState {
+) -> Option<BoardState> {
     let update_copy = |(earlier, mut copy): (&BoardState, BoardState)| {
         for (_, slot) in earlier.diff(slots).filter(|(earlier, later)| earlier != later) {
             // Only an expiry or a replacement removes a slot.
-            copy.overwrite_slot(decrypt_slot(cipher, board, slot?));
+            copy.overwrite_slot(decrypt_slot(cipher, board, slot?)?);
         }
         Some(copy)
     };
-    earlier.and_then(update_copy).unwrap_or_else(|| {
+    earlier.and_then(update_copy).or_else(|| {
         let mut copy = BoardState::default();
         for slot in slots.slots() {
-            copy.push_slot(decrypt_slot(cipher, board, slot)).expect("the slots of a board ascend");
+            copy.push_slot(decrypt_slot(cipher, board, slot)?).expect("the slots of a board ascend");
         }
-        copy
+        Some(copy)
     })
 }
 
 fn find_sealed_text(value: ValueRef<'_>) -> Option<(&[u8], GroupId)> {
     if let ValueRef::Text(text) = value { Some((text, GroupId::parse(text)?)) } else { None }
-}
-
-fn open_text<'a>(cipher: &GroupCipher, text: &[u8], buffer: &'a mut Vec<u8>) -> ValueRef<'a> {
-    cipher.open_value(text, buffer).unwrap_or(ValueRef::Text(UNREADABLE_TEXT.as_bytes()))
 }

@@ -217,7 +217,7 @@ impl GroupState {
     }
 
     /// The keys that `device` can decrypt.
-    fn collect_key_ids(&self, device: DeviceId) -> BTreeSet<KeyId> {
+    pub fn collect_key_ids(&self, device: DeviceId) -> BTreeSet<KeyId> {
         let forwarded = self.list_forwarded_keys(device).map(|(id, _)| *id);
         self.add_replaced_ids(self.list_granted_ids(device).chain(forwarded))
     }

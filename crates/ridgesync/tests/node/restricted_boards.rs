@@ -215,9 +215,7 @@ async fn withdrawals_from_copies_of_the_fleet_directory_both_hold_until_a_later_
     for (node, statements) in [(&first, &rotations[1]), (&second, &rotations[0])] {
         node.submit_notices([&grants[..], statements].concat()).await.unwrap();
         let own_board = node.create_board_in_group("Own", Some("medical".into()), None).await.unwrap();
-        let mut value = stored.fields["note"].clone();
-        node.view().present_values(own_board, [&mut value]);
-        assert_eq!(value, "\u{fffd}".into());
+        assert_eq!(node.view().present_value(own_board, stored.fields["note"].clone()), None);
     }
 
     let statements = grant_access(&copy, "medical", &[devices[1]], &medic.list_statements()).unwrap();

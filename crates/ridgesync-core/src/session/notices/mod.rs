@@ -4,6 +4,7 @@
 //! If the digests in `Hello` differ, [`reconciliation`] finds out which those are. A notice is sent as soon as the lower keys are
 //! settled, and a long frame resumes. So each short meeting stores progress, and the next one skips that.
 
+mod first_flight;
 mod postponed;
 mod reconciliation;
 
@@ -11,6 +12,7 @@ use std::collections::BTreeSet;
 
 use imbl::OrdMap;
 
+pub(super) use self::first_flight::count_entries_before_notices;
 pub(super) use self::postponed::{poll_postponed_notices, send_required_notices};
 use self::postponed::{queue_notices, send_postponed_notices};
 use self::reconciliation::{Reconciliation, compute_key};

@@ -181,7 +181,7 @@ impl Serve {
         channel: &mut Channel,
     ) -> Result<bool, StoreError> {
         if self.get_upload_length() == 0 {
-            let source = UploadSource::new(from, inputs, channel)?;
+            let source = UploadSource::new(from, inputs, peer, channel)?;
             let dots = source.collect_dots();
             if dots.is_empty() {
                 return Ok(true);
