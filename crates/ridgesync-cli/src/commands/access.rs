@@ -2,13 +2,13 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ridgesync::core::{DeviceId, SignedNotice};
 use ridgesync::http::client::Client;
 use serde_json::json;
 
+use super::device_resolver::{DeviceResolver, ResolvedDevice};
 use super::enrollment::FleetDirectory;
-use super::notice::DeviceResolver;
 use crate::output::{Output, escape_controls, format_count, format_list};
 
 #[derive(clap::Args)]
@@ -25,11 +25,22 @@ pub struct AccessArguments {
 type IssueStatements = fn(&Path, &str, &[DeviceId], &[SignedNotice]) -> ridgesync::Result<Vec<SignedNotice>>;
 
 pub fn grant_access(arguments: AccessArguments, client: &Client, output: Output) -> Result<()> {
-    change_access(arguments, ridgesync::grant_access, "Granted", client, output)
+    let check_device = |found: &ResolvedDevice| {
+        ensure!(!found.is_revoked, "{found} is revoked");
+        Ok(())
+    };
+    change_access(arguments, check_device, ridgesync::grant_access, "Granted", client, output)
 }
 
 pub fn withdraw_access(arguments: AccessArguments, client: &Client, output: Output) -> Result<()> {
-    change_access(arguments, ridgesync::withdraw_access, "Withdrew", client, output)
+    change_access(
+        arguments,
+        ResolvedDevice::check_not_replaced,
+        ridgesync::withdraw_access,
+        "Withdrew",
+        client,
+        output,
+    )
 }
 
 /// Rotates the key of each group that a revoked device is in.
@@ -58,19 +69,18 @@ pub fn list_groups(client: &Client, output: Output) -> Result<()> {
 
 fn change_access(
     arguments: AccessArguments,
+    check_device: fn(&ResolvedDevice) -> Result<()>,
     issue: IssueStatements,
     verb: &str,
     client: &Client,
     output: Output,
 ) -> Result<()> {
     let AccessArguments { devices, group, fleet } = arguments;
-    let resolver = DeviceResolver::load(&fleet.path)?;
-    let devices = devices
-        .iter()
-        .map(|reference| Ok(resolver.resolve_device(reference)?.0))
-        .collect::<Result<Vec<_>>>()?;
-    // A node of another fleet would refuse statements that the directory has already recorded.
-    ridgesync::check_fleet(&fleet.path, &client.get_status()?.info)?;
+    let resolver = DeviceResolver::load(&fleet.path, client)?;
+    let resolved =
+        devices.iter().map(|reference| resolver.resolve_device(reference)).collect::<Result<Vec<_>>>()?;
+    resolved.iter().try_for_each(check_device)?;
+    let devices = Vec::from_iter(resolved.iter().map(|found| found.device));
     let statements = issue(&fleet.path, &group, &devices, &client.list_statements()?)?;
     client.submit_statements(&statements).context(
         "the fleet directory has recorded the change, but no node may have it, so repeat the command",
@@ -80,8 +90,9 @@ fn change_access(
         groups.iter().find(|other| other.name == group).context("the node does not list the group")?;
     output.print(group, || {
         format!(
-            "{verb} access for {}. Group {} has {}. Other devices learn of this at their next sync.",
+            "{verb} access for {}: {}. Group {} has {}. Other devices learn of this at their next sync.",
             format_count(devices.len(), "device"),
+            Vec::from_iter(resolved.iter().map(ResolvedDevice::to_string)).join(", "),
             escape_controls(&group.name),
             format_count(group.members.len(), "device")
         )

@@ -1,6 +1,6 @@
 //! `ridgesync contacts` and `ridgesync holders`: an archive's view of the fleet.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use anyhow::Result;
 use ridgesync::core::Dot;
@@ -26,6 +26,8 @@ pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Outp
     let mut devices = client.list_devices(arguments.search.as_deref())?;
     devices.sort_by_key(|device| device.last_contact_s);
     output.print(&json!({ "devices": devices }), || {
+        let mut name_counts = HashMap::<_, usize>::new();
+        devices.iter().for_each(|device| *name_counts.entry(&device.name).or_default() += 1);
         let rows = devices.iter().map(|device| {
             let [last_contact, release, board_count, current_as_of] = [
                 (device.last_contact_s > 0).then(|| format_time(device.last_contact_s)),
@@ -34,7 +36,10 @@ pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Outp
                 device.current_as_of_s.map(format_time),
             ]
             .map(|text| text.unwrap_or_else(|| "unknown".to_owned()));
-            let name = device.name.clone() + if device.is_revoked { " (revoked)" } else { "" };
+            let number = (name_counts[&device.name] > 1).then(|| format!(" (device:{})", device.device.0));
+            let name = device.name.clone()
+                + &number.unwrap_or_default()
+                + if device.is_revoked { " (revoked)" } else { "" };
             let path = if device.path.is_empty() { "direct".to_owned() } else { device.path.join(", ") };
             [name, last_contact, path, release, board_count, current_as_of]
         });

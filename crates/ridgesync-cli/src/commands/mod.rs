@@ -11,6 +11,7 @@ pub mod bundle;
 pub mod compact;
 pub mod conflicts;
 pub mod contacts;
+mod device_resolver;
 pub mod enrollment;
 pub mod enrollment_request;
 pub mod find;

@@ -1,14 +1,13 @@
 //! `ridgesync revoke` and `ridgesync write-off`: notices that the fleet's key signs and a node spreads.
 
 use std::io::{self, IsTerminal, Write};
-use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use ridgesync::DeviceRecord;
-use ridgesync::core::{DeviceId, Dot, DotRange, Notice};
+use anyhow::{Context, Result, ensure};
+use ridgesync::core::{Dot, DotRange, Notice};
 use ridgesync::http::client::{Client, ClientError};
 use serde_json::json;
 
+use super::device_resolver::DeviceResolver;
 use super::enrollment::FleetDirectory;
 use crate::output::Output;
 
@@ -44,6 +43,7 @@ pub struct WriteOffArguments {
 
 pub fn revoke_device(arguments: RevokeArguments, client: &Client, output: Output) -> Result<()> {
     let (fleet_directory, reference) = (&arguments.options.fleet.path, &arguments.device);
+    let mut resolved = None;
     let (notice, subject, report) = if arguments.is_delegate {
         let delegates = ridgesync::list_delegates(fleet_directory)?;
         let delegate = delegates.iter().find(|delegate| delegate.name == *reference);
@@ -57,9 +57,10 @@ pub fn revoke_device(arguments: RevokeArguments, client: &Client, output: Output
             json!({ "name": reference, "first": first, "last": last }),
         )
     } else {
-        let (device, name) = DeviceResolver::load(fleet_directory)?.resolve_device(reference)?;
-        let subject = format!("device {} ({name:?})", device.0);
-        (Notice::Revocation { device }, subject, json!({ "device": device, "name": name }))
+        let found =
+            resolved.insert(DeviceResolver::load(fleet_directory, client)?.resolve_device(reference)?);
+        let report = json!({ "device": found.device, "name": found.name });
+        (Notice::Revocation { device: found.device }, found.to_string(), report)
     };
     let own_device = client.get_status()?.info.device;
     ensure!(
@@ -70,8 +71,14 @@ pub fn revoke_device(arguments: RevokeArguments, client: &Client, output: Output
     super::access::withdraw_revoked_devices(fleet_directory, client).context(
         "the revocation is submitted, but its access groups may keep their keys, so repeat the command",
     )?;
+    // A repeated command completes the earlier revocation in any case.
+    resolved.iter().try_for_each(|found| found.check_not_replaced())?;
+    let remark =
+        if resolved.is_some_and(|found| found.is_revoked) { ", which was already revoked" } else { "" };
     output.print(&report, || {
-        format!("Revoked {subject}. Other devices refuse it once a sync has brought them this notice.")
+        format!(
+            "Revoked {subject}{remark}. Other devices refuse it once a sync has brought them this notice."
+        )
     })
 }
 
@@ -111,49 +118,5 @@ impl NoticeOptions {
                 result => Ok(result?),
             }
         })
-    }
-}
-
-/// Finds the devices of a fleet directory by name or number.
-pub struct DeviceResolver {
-    devices: Vec<DeviceRecord>,
-    delegates: Vec<ridgesync::DelegateRecord>,
-}
-
-impl DeviceResolver {
-    pub fn load(fleet_directory: &Path) -> Result<Self> {
-        Ok(Self {
-            devices: ridgesync::list_devices(fleet_directory)?,
-            delegates: ridgesync::list_delegates(fleet_directory)?,
-        })
-    }
-
-    /// Returns the index and the name of a device in the register, or of a number that a delegate has. A revocation is
-    /// permanent, so a reference that fits several devices is an error.
-    pub fn resolve_device(&self, reference: &str) -> Result<(DeviceId, String)> {
-        let name = Some(reference).filter(|reference| !reference.starts_with("device:"));
-        let number = reference.strip_prefix("device:").unwrap_or(reference).parse().ok().map(DeviceId);
-        let mut matches = Vec::new();
-        for DeviceRecord { device, name: listed_name, .. } in &self.devices {
-            if name == Some(listed_name) || number == Some(*device) {
-                matches.push((*device, listed_name.clone()));
-            }
-        }
-        if let Some(number) = number.filter(|number| matches.iter().all(|(device, _)| device != number)) {
-            let delegate = self.delegates.iter().find(|delegate| delegate.contains(number));
-            matches.extend(delegate.map(|delegate| (number, delegate.name_unregistered_device())));
-        }
-        match matches.as_slice() {
-            [] => bail!(
-                "no device has the name or number {reference:?}. `ridgesync devices` lists them. Give a delegate's tablet by \
-             its number, which `ridgesync contacts --json` shows"
-            ),
-            [found] => Ok(found.clone()),
-            records => {
-                let references: Vec<_> =
-                    records.iter().map(|(device, _)| format!("device:{}", device.0)).collect();
-                bail!("{reference:?} fits several devices. Give one of {}", references.join(", "))
-            }
-        }
     }
 }

@@ -94,7 +94,8 @@ pub fn check_fleet(fleet_directory: &Path, device: &DeviceInfo) -> Result<()> {
 }
 
 /// Signs a revocation or a write-off, for any node's [`submit_notice`](crate::Node::submit_notice).
-/// A revocation is also recorded in the register.
+/// A revocation is also recorded in the register. [`withdraw_revoked_devices`](crate::withdraw_revoked_devices) then rotates the
+/// keys of its access groups.
 pub fn sign_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedNotice> {
     issue_notice(fleet_directory, notice, Ok)
 }

@@ -30,6 +30,12 @@ impl LockedAuthority {
         self.register.records.iter().find(|record| record.device == device)
     }
 
+    /// A delegate's tablet has no record until its certificate is registered, and loses it in a restore of the directory.
+    pub(crate) fn is_revoked(&self, device: DeviceId) -> bool {
+        self.find_record(device).is_some_and(|record| record.is_revoked)
+            || self.register.delegates.iter().any(|delegate| delegate.is_revoked && delegate.contains(device))
+    }
+
     pub(crate) fn sign_notice(&self, notice: Notice) -> SignedNotice {
         SignedNotice { signature: self.issuer.sign_bytes(&notice.to_bytes()), notice }
     }

@@ -14,7 +14,7 @@ use super::cipher::GroupId;
 use super::keys::{FIRST_KEY_ID, GroupKey, KeyId};
 use super::statement::{GroupState, SignedStatement, Statement, collect_groups};
 use crate::files::replace_file;
-use crate::identity::{DeviceRecord, LockedAuthority, validate_name};
+use crate::identity::{LockedAuthority, validate_name};
 use crate::system_random::generate_random;
 use crate::{Error, Result};
 
@@ -38,6 +38,14 @@ pub fn grant_access(
 ) -> Result<Vec<SignedNotice>> {
     validate_name("access group", group)?;
     StatementFile::update(fleet_directory, known, |file| {
+        if let Some(&device) = devices.iter().find(|&&device| file.authority.is_revoked(device)) {
+            let name = file.authority.find_record(device).map(|record| format!(" ({:?})", record.name));
+            return Err(Error::InvalidArgument(format!(
+                "device {}{} is revoked",
+                device.0,
+                name.unwrap_or_default()
+            )));
+        }
         let mut groups = collect_groups(file.statements.values());
         let state = groups.remove(group).unwrap_or_default();
         if let Some(other) = groups.keys().find(|other| GroupId::new(other) == GroupId::new(group)) {
@@ -162,10 +170,10 @@ impl StatementFile {
 
     /// Withdraws the members among `devices`, and the revoked ones. Without any, the key stays.
     fn rotate_key(&mut self, group: &str, state: &GroupState, devices: &[DeviceId]) -> Result<()> {
-        let (withdrawn, kept): (Vec<_>, Vec<_>) = state.list_grantees().into_iter().partition(|&member| {
-            devices.contains(&member)
-                || self.authority.find_record(member).is_some_and(|record| record.is_revoked)
-        });
+        let (withdrawn, kept): (Vec<_>, Vec<_>) = state
+            .list_grantees()
+            .into_iter()
+            .partition(|&member| devices.contains(&member) || self.authority.is_revoked(member));
         if withdrawn.is_empty() {
             return Ok(());
         }
@@ -199,9 +207,11 @@ impl StatementFile {
         let key = GroupKey::derive(&self.authority.get_seed(), group, key_id);
         let wrap_key = |device: DeviceId| {
             let record = self.authority.find_record(device);
-            if let Some(DeviceRecord { name, is_revoked: true, .. }) = record {
-                return Err(Error::InvalidArgument(format!("device {} ({name:?}) is revoked", device.0)));
-            }
+            assert!(
+                !self.authority.is_revoked(device),
+                "device {} is revoked, and must get no key",
+                device.0
+            );
             let public_key =
                 record.and_then(|record| hex::decode(record.public_key.as_ref()?).ok()?.try_into().ok());
             let wrapped = public_key.and_then(|public_key| Some((key.wrap_for(public_key, group, key_id)?, public_key))).ok_or_else(|| {
