@@ -104,6 +104,10 @@ impl Directory {
         ids.iter().copied().filter(|id| !has_exact || is_exact(id)).collect()
     }
 
+    pub fn list_boards(&self) -> impl Iterator<Item = &BoardInfo> {
+        self.boards.values()
+    }
+
     /// The name of each board that has one.
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
         self.boards.values().filter_map(|board| board.name.as_deref())

@@ -103,6 +103,7 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
             );
         }
         first.items.append(&mut board.items);
+        first.merge_access_group(board.access_group.as_deref()).with_context(|| format!("line {line}"))?;
         first.is_closed |= board.is_closed;
         first.item_ids_hash ^= board.item_ids_hash;
     }

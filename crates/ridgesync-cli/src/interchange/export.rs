@@ -1,11 +1,11 @@
 //! `ridgesync export`: writes one atomic snapshot of boards.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use ridgesync::core::BoardId;
+use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{BoardContent, BoardInfo, Item, PendingTask, ReadRequest};
 use ridgesync::text::{Accents, fold_text};
@@ -13,7 +13,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::csv::write_csv;
-use super::import_file::{CLOSED_SUFFIX, OVERSIZED_SUFFIX, create_sealed_item};
+use super::import_file::{CLOSED_SUFFIX, GROUP_SEPARATOR, OVERSIZED_SUFFIX, create_sealed_item};
 use super::jsonl::write_jsonl;
 use super::{Format, Row};
 use crate::directory::Directory;
@@ -39,6 +39,9 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         .iter()
         .map(|board| directory.resolve_active_board(board))
         .collect::<Result<Vec<_>>>()?;
+    if ids.is_empty() {
+        warn_of_unreadable_boards(&directory);
+    }
     let request = ReadRequest {
         boards: Some(ids).filter(|ids| !ids.is_empty()),
         include_properties: true,
@@ -85,6 +88,20 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     output.print(&json!({ "board_count": board_count }), || {
         format!("Exported {} as {}.", format_count(board_count, "board"), format.name())
     })
+}
+
+/// Warns that an export of all boards lacks the restricted ones that this device cannot read.
+fn warn_of_unreadable_boards(directory: &Directory) {
+    let is_unreadable = |board: &&BoardInfo| board.is_forbidden || board.state == BoardStatus::Joining;
+    let groups =
+        Vec::from_iter(directory.list_boards().filter(is_unreadable).flat_map(|board| &board.access_group));
+    if !groups.is_empty() {
+        print_warning(&format!(
+            "the export lacks {}, which this device cannot read. Use a device with the grants of {:?}",
+            format_count(groups.len(), "restricted board"),
+            Vec::from_iter(BTreeSet::from_iter(groups)),
+        ));
+    }
 }
 
 /// No format has a place for a board's assignment.
@@ -143,7 +160,7 @@ impl Snapshot<'_> {
         }
     }
 
-    /// A board's id is included only if the board is closed, has an oversized item, or its name does not suffice.
+    /// A board's id is included only if the board is restricted or closed, has an oversized item, or its name does not suffice.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
         items.extend(pending.into_iter().map(|(id, task)| {
@@ -157,17 +174,22 @@ impl Snapshot<'_> {
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
         let suffix = if closed { CLOSED_SUFFIX } else { "" };
-        let needs_id = closed || !is_name_unique || items.is_empty() || items.values().any(is_oversized);
-        let board_id = needs_id.then(|| format!("{id}{suffix}"));
-        let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
+        let needs_id = id.has_restricted_marker()
+            || closed
+            || !is_name_unique
+            || items.is_empty()
+            || items.values().any(is_oversized);
+        let group =
+            access_group.as_ref().map(|group| format!("{GROUP_SEPARATOR}{group}")).unwrap_or_default();
+        let create_row = |item_suffix: &str| {
+            let board_id = needs_id.then(|| format!("{id}{suffix}{item_suffix}{group}"));
+            Row { board: name.clone(), board_id, ..Row::default() }
+        };
         if items.is_empty() {
-            return Ok(vec![create_row()]);
+            return Ok(vec![create_row("")]);
         }
         let convert_item = |(id, item): (String, Item)| {
-            let mut row = create_row();
-            if is_oversized(&item) {
-                row.board_id = row.board_id.map(|board_id| board_id + OVERSIZED_SUFFIX);
-            }
+            let row = create_row(if is_oversized(&item) { OVERSIZED_SUFFIX } else { "" });
             Row { item: Some(id), fields: item.fields, counters: item.counters, ..row }
         };
         Ok(items.into_iter().map(convert_item).collect())

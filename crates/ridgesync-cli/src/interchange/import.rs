@@ -22,6 +22,7 @@ use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
 use super::request_ids::{format_close_request_id, format_create_prefix, list_created_for_closing};
+use super::restriction::RestrictionOptions;
 use crate::directory::Directory;
 use crate::input::{decode_text, read_bytes};
 use crate::output::{
@@ -48,9 +49,8 @@ pub struct ImportArguments {
     /// The board of the rows that name none
     #[arg(long, value_name = "NAME")]
     board: Option<String>,
-    /// Restrict the boards that it creates to this access group, and refuse existing boards outside that
-    #[arg(long, value_name = "GROUP")]
-    access_group: Option<String>,
+    #[command(flatten)]
+    restriction: RestrictionOptions,
     /// Create a task even if another board has a task with its id, and an item whose id exists in another letter case
     #[arg(long)]
     allow_repeated_ids: bool,
@@ -79,9 +79,15 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     // The boards are read after this, so that a count of 0 applies to them.
     let missing_count = client.get_status()?.replica.missing_count;
     let directory = Directory::load(client)?;
+    let groups = match client.list_access_groups() {
+        // A node of a release before 0.7 has none.
+        Err(error) if error.code() == Some("not_found") => Vec::new(),
+        result => result?,
+    };
+    arguments.restriction.assign_groups(&mut file.boards, &groups).with_context(describe_failure)?;
     let targets = match_boards(&mut file.boards, &directory, client).with_context(describe_failure)?;
-    let access_group = arguments.access_group.as_deref();
-    check_access_group(access_group, &targets, &directory, client).with_context(describe_failure)?;
+    (arguments.restriction.check_targets((&file.boards, &targets), &groups, &directory))
+        .with_context(describe_failure)?;
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
     let left_item_count =
         skip_left_boards(&mut file.boards, &targets, &directory, client).with_context(describe_failure)?;
@@ -116,7 +122,8 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
         });
     }
     for (index, target) in targets.iter().enumerate() {
-        if target.map_or(access_group.is_some(), |id| directory.get_summary(id).access_group.is_some()) {
+        let is_restricted = |id| directory.get_summary(id).access_group.is_some();
+        if target.map_or(file.boards[index].access_group.is_some(), is_restricted) {
             file.check_restricted_board(index, target.is_none()).with_context(describe_failure)?;
         }
     }
@@ -134,10 +141,8 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     };
     summary.warnings.iter().for_each(|warning| print_warning(warning));
     if !arguments.dry_run {
-        pool.install(|| {
-            write_boards(&file.boards, &targets, summary.created_item_count, access_group, &directory, client)
-        })
-        .context("the import stopped before its end. Run it again to add the rest")?;
+        pool.install(|| write_boards(&file.boards, &targets, summary.created_item_count, &directory, client))
+            .context("the import stopped before its end. Run it again to add the rest")?;
     }
     output.print(&summary, || format_summary(&summary))
 }
@@ -249,33 +254,10 @@ fn warn_about_other_names(file: &mut ImportFile, directory: &Directory) {
     }
 }
 
-/// Fails unless this device has the grant of `access_group`, and each of `targets` belongs to that.
-fn check_access_group(
-    access_group: Option<&str>,
-    targets: &[Option<BoardId>],
-    directory: &Directory,
-    client: &Client,
-) -> Result<()> {
-    let Some(name) = access_group else { return Ok(()) };
-    ensure!(
-        client.list_access_groups()?.iter().any(|group| group.name == name && group.is_granted),
-        "this device has no grant of access group {name:?}"
-    );
-    for board in targets.iter().flatten().map(|&id| directory.get_summary(id)) {
-        let board_name = directory.get_name(board.id);
-        ensure!(
-            board.access_group.as_deref() == access_group,
-            "board {board_name:?} exists outside access group {name:?}"
-        );
-    }
-    Ok(())
-}
-
 fn write_boards(
     boards: &[FileBoard],
     targets: &[Option<BoardId>],
     item_count: usize,
-    access_group: Option<&str>,
     directory: &Directory,
     client: &Client,
 ) -> Result<()> {
@@ -287,10 +269,8 @@ fn write_boards(
     boards_by_name.into_par_iter().try_for_each(|(_, boards)| {
         let mut request_counts = HashMap::new();
         for (board, target) in boards {
-            let id = target.map_or_else(
-                || create_board(board, access_group, &mut request_counts, directory, client),
-                Ok,
-            )?;
+            let id =
+                target.map_or_else(|| create_board(board, &mut request_counts, directory, client), Ok)?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
                 let creates = Vec::from_iter(items.iter().map(|item| item.to_operation(id)));
                 client.commit_import(&creates, items.iter().any(|item| item.is_oversized))?;
@@ -311,18 +291,17 @@ fn write_boards(
 /// Creates a board that `directory` lacks. `request_counts` has the number of used request ids for each prefix.
 fn create_board(
     board: &FileBoard,
-    access_group: Option<&str>,
     request_counts: &mut HashMap<String, usize>,
     directory: &Directory,
     client: &Client,
 ) -> Result<BoardId> {
-    let prefix = format_create_prefix(board);
+    let prefix = format_create_prefix(board, client);
     let request_count = request_counts.entry(prefix.clone()).or_default();
     loop {
         *request_count += 1;
         let id = client.create_board_in_group(
             &board.get_name(),
-            access_group,
+            board.access_group.as_deref(),
             Some(&format!("{prefix}-{request_count}")),
         )?;
         if directory.get_board(id).is_none() {

@@ -20,8 +20,11 @@ use crate::output::shorten_value;
 /// Follows the `board_id` of a closed board. A column of its own could have the name of a field.
 pub(super) const CLOSED_SUFFIX: &str = ":closed";
 
-/// Ends the `board_id` of an item that concurrent writes took above a limit. Any other row must be within the limits.
+/// Follows the `board_id` of an item that concurrent writes took above a limit. Any other row must be within the limits.
 pub(super) const OVERSIZED_SUFFIX: &str = ":oversized";
+
+/// Precedes the access group of a restricted board, which ends its `board_id`. Release 0.7.0 refuses such a row.
+pub(super) const GROUP_SEPARATOR: &str = ":group=";
 
 /// The valid contents of a file, grouped by board.
 #[derive(Default)]
@@ -44,6 +47,7 @@ pub struct FileBoard {
     pub line: usize,
     pub items: Vec<FileItem>,
     pub is_closed: bool,
+    pub access_group: Option<String>,
     /// A hash of the ids of all its rows, in any order.
     pub item_ids_hash: u64,
 }
@@ -127,8 +131,11 @@ impl ImportFile {
 impl RowSink for ImportFile {
     fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
         let Row { board, board_id, item, fields, counters } = row;
-        let oversized_id = board_id.as_deref().and_then(|text| text.strip_suffix(OVERSIZED_SUFFIX));
-        let id_text = oversized_id.or(board_id.as_deref());
+        let (id_text, access_group) =
+            board_id.as_deref().and_then(|text| text.split_once(GROUP_SEPARATOR)).unzip();
+        let id_text = id_text.or(board_id.as_deref());
+        let oversized_id = id_text.and_then(|text| text.strip_suffix(OVERSIZED_SUFFIX));
+        let id_text = oversized_id.or(id_text);
         let closed_id = id_text.and_then(|text| text.strip_suffix(CLOSED_SUFFIX));
         let is_closed = closed_id.is_some();
         let id = closed_id.or(id_text).map(str::parse).transpose().context("board_id")?;
@@ -177,12 +184,14 @@ impl RowSink for ImportFile {
                 line,
                 items: Vec::new(),
                 is_closed,
+                access_group: None,
                 item_ids_hash: 0,
             });
             self.boards.len() - 1
         });
         let board = &mut self.boards[index];
         board.is_closed |= is_closed;
+        board.merge_access_group(access_group)?;
         board.item_ids_hash ^= file_item.as_ref().map_or(0, |item| xxh3_64(item.id.as_bytes()));
         board.items.extend(file_item);
         Ok(())
@@ -211,6 +220,14 @@ fn check_request_size(json_length: usize, value_count: usize) -> Result<()> {
 }
 
 impl FileBoard {
+    /// Takes the `access_group` of another row of this board.
+    pub fn merge_access_group(&mut self, access_group: Option<&str>) -> Result<()> {
+        let Some(group) = access_group else { return Ok(()) };
+        let own = self.access_group.get_or_insert_with(|| group.to_owned());
+        ensure!(own == group, "board_id has access group {group:?}, and {own:?} on line {}", self.line);
+        Ok(())
+    }
+
     /// The name under which the board is looked up or created.
     pub fn get_name(&self) -> String {
         self.name.clone().unwrap_or_else(|| self.id.unwrap_or_default().to_string())

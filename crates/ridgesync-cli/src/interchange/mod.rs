@@ -8,6 +8,7 @@ pub mod import;
 mod import_file;
 mod jsonl;
 mod request_ids;
+mod restriction;
 mod suffixed_ids;
 
 use std::collections::BTreeMap;

@@ -9,8 +9,15 @@ use super::import_file::FileBoard;
 
 /// The start of the numbered request ids that create `board`. Every import uses the same sequence, so the request of an
 /// interrupted one creates no second board if it arrives late.
-pub fn format_create_prefix(board: &FileBoard) -> String {
-    let name_hash = xxh3_128(board.get_name().as_bytes());
+///
+/// Other devices get a hash of each request id, so the hash of a restricted name has a key.
+pub fn format_create_prefix(board: &FileBoard, client: &Client) -> String {
+    let name = board.get_name();
+    let name_hash = if board.access_group.is_some() {
+        client.compute_keyed_hash(&name)
+    } else {
+        xxh3_128(name.as_bytes())
+    };
     match board.is_closed {
         true => format!("import-closed-board-{name_hash:032x}-{:016x}", board.item_ids_hash),
         false => format!("import-board-{name_hash:032x}"),
@@ -24,7 +31,7 @@ pub fn format_close_request_id(id: BoardId, board: &FileBoard) -> String {
 
 /// The boards that imports have created for `board` in order to close them. An import closes no other board.
 pub fn list_created_for_closing(board: &FileBoard, client: &Client) -> Result<Vec<BoardId>> {
-    let (prefix, mut ids) = (format_create_prefix(board), Vec::new());
+    let (prefix, mut ids) = (format_create_prefix(board, client), Vec::new());
     for request_count in (1..).take_while(|_| board.is_closed) {
         match client.find_request(&format!("{prefix}-{request_count}"))? {
             Some(RequestOutcome::BoardCreated { id }) => ids.push(id),

@@ -1,6 +1,7 @@
 //! The client of access groups.
 
 use ridgesync_core::{BoardId, SignedNotice};
+use ring::hmac;
 use ureq::http::Method;
 
 use super::{Client, ClientError, Result};
@@ -24,6 +25,12 @@ impl Client {
             request_id: request_id.map(Into::into),
         };
         Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &request)?.id)
+    }
+
+    /// A hash of `text` under the API token, for a `request_id` from which no other device may confirm a guess of `text`.
+    pub fn compute_keyed_hash(&self, text: &str) -> u128 {
+        let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, self.token.as_bytes()), text.as_bytes());
+        u128::from_le_bytes(*tag.as_ref().first_chunk().expect("SHA-256 has 32 bytes"))
     }
 
     /// `GET /v1/access-groups`
