@@ -14,6 +14,8 @@ import { labelBoards, listBoards } from "./directory.js";
 import { createButton, createParagraph, formatError } from "./dom.js";
 import { formatCount, isolateText } from "./format.js";
 import { Form, openWriteForm } from "./forms.js";
+import { showNotice } from "./notices.js";
+import { getStatus } from "./status.js";
 import { createAddressField, downloadBoards, runSync } from "./sync.js";
 
 /** @import {Board} from "./api.js" */
@@ -109,11 +111,14 @@ export function openLeaveForm(board) {
 /** Lists the boards of a peer, joins the chosen ones and downloads them. @param {(board: string) => void} onJoined */
 export function openJoinForm(onJoined) {
   const address = createAddressField({ required: false });
-  const picker = createChecklist(
-    "Search: Board",
-    findJoinChoices,
-    "No other board matches. A peer's board list may have more.",
-  );
+  let emptyText = "";
+  const findChoices = async (/** @type {string} */ text) => {
+    const matches = await listBoards({ search: text });
+    const choices = listJoinChoices(text, matches);
+    if (choices.length === 0) emptyText = await explainMissingChoices(matches);
+    return choices;
+  };
+  const picker = createChecklist("Search: Board", findChoices, () => emptyText);
   const listButton = createButton("Get its board list", async () => {
     if (!address.input.value.trim()) return joinForm.showMessage("Enter the address of a peer.", "failure");
     joinForm.showMessage("Getting the board list…", "warning");
@@ -132,9 +137,38 @@ export function openJoinForm(onJoined) {
   });
 }
 
-/** Returns the boards that match `text`, and that this device does not store. @param {string} text */
-async function findJoinChoices(text) {
-  const matches = await listBoards({ search: text });
+/** A search cannot match the name of a board without its grant, so this counts those. @param {Board[]} matches */
+async function explainMissingChoices(matches) {
+  if (matches.length === 1 && matches[0].is_forbidden) return describeForbiddenBoard(matches[0]);
+  const forbiddenCount = (await listBoards({})).filter(({ is_forbidden }) => is_forbidden).length;
+  const note = ` This device has no grant for ${formatCount(forbiddenCount, "restricted board")}, and cannot search their names.`;
+  return `No other board matches. A peer's board list may have more.${forbiddenCount > 0 ? note : ""}`;
+}
+
+/** @param {Board} board */
+function describeForbiddenBoard({ id, access_group: group }) {
+  return `Board ${id} is restricted to ${isolateText(group ?? "")}; this device has no grant.`;
+}
+
+/**
+ * Says why `board` has disappeared. A tablet keeps syncing it, and no list has it, so the notice offers to leave it.
+ * @param {Board} board @param {boolean} wasActive
+ */
+export function reportForbiddenBoard(board, wasActive) {
+  const text = wasActive
+    ? `This device no longer has access to ${isolateText(board.access_group ?? "")}.`
+    : describeForbiddenBoard(board);
+  const leaveBoard = () =>
+    changeReplicaSet({ leave: [board.id] }).then(
+      () => showNotice("board", `This device has left board ${board.id}.`, "success"),
+      (error) => showNotice("board", formatError(error), "failure"),
+    );
+  const controls = getStatus()?.is_archive ? [] : [createButton("Leave it", leaveBoard)];
+  showNotice("board", text, "warning", ...controls);
+}
+
+/** Returns those of the `matches` of `text` that this device can join. @param {string} text @param {Board[]} matches */
+function listJoinChoices(text, matches) {
   const id = text.trim().toLowerCase();
   if (matches.length === 0 && /^[0-9a-f]{16}$/.test(id))
     return [{ value: id, label: `${id} (no board with this id is known here: check it)` }];

@@ -1,7 +1,13 @@
 // The board list and the selected board.
 
 import { openAssignmentForm } from "./assignment-form.js";
-import { openBoardSettingsForm, openCreateBoardForm, openJoinForm, openLeaveForm } from "./board-forms.js";
+import {
+  openBoardSettingsForm,
+  openCreateBoardForm,
+  openJoinForm,
+  openLeaveForm,
+  reportForbiddenBoard,
+} from "./board-forms.js";
 import { findBoard, labelBoards, listBoards, loadReplicaSet } from "./directory.js";
 import { createButton, createParagraph, getElement, getInput, setKey, updateChildren } from "./dom.js";
 import { describeSelection, openFilterForm } from "./filter-form.js";
@@ -27,6 +33,8 @@ export class BoardView {
   #selection = {};
   #lists = /** @type {const} */ (["task", "supply"]).map((kind) => new ItemList(kind, () => this.#navigate()));
   /** Increases when the user navigates, which invalidates the responses to earlier requests. */
+  /** The last selected board that was active. */
+  #activeId = "";
   #navigationCount = 0;
   #requestRefresh;
 
@@ -63,7 +71,8 @@ export class BoardView {
     if (navigationCount !== this.#navigationCount) return;
 
     this.#listedBoards = listedBoards;
-    if (this.#selectedId && this.#selectedId !== board?.id) reportClosing(this.#selectedId);
+    if (this.#selectedId && this.#selectedId !== board?.id) reportClosing(this.#selectedId, this.#activeId);
+    if (board?.state === "active") this.#activeId = board.id;
     if (this.#selectedId !== (board?.id ?? "")) return this.selectBoard(board?.id ?? "");
     this.#renderBoardList();
     this.#renderHeading(board, "No boards");
@@ -134,11 +143,10 @@ export class BoardView {
   }
 }
 
-/** Says why the board `id` has disappeared, if it was closed or its grant was withdrawn. @param {string} id */
-async function reportClosing(id) {
+/** Says why the board `id` has disappeared, if it was closed or its grant was withdrawn. @param {string} id @param {string} activeId */
+async function reportClosing(id, activeId) {
   const board = (await listBoards({ ids: id }).catch(() => [])).at(0);
-  if (board?.is_forbidden)
-    showNotice("board", `This device no longer has access to ${isolateText(board.access_group ?? "")}.`, "warning");
+  if (board?.is_forbidden) reportForbiddenBoard(board, id === activeId);
   else if (board?.closed)
     showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
 }

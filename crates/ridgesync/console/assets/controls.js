@@ -127,7 +127,7 @@ export function createPicker(label, findChoices, onChange = () => {}, emptyLabel
 
 /**
  * Creates a searchable list of checkboxes. Searching keeps the chosen ones.
- * @param {string} label @param {(search: string) => Promise<Choice[]>} findChoices @param {string} emptyText
+ * @param {string} label @param {(search: string) => Promise<Choice[]>} findChoices @param {string | (() => string)} emptyText
  */
 export function createChecklist(label, findChoices, emptyText) {
   /** @type {Map<string, Choice>} */
@@ -142,7 +142,8 @@ export function createChecklist(label, findChoices, emptyText) {
     });
     const unlistedCount = others.length - MAX_CHECKBOX_COUNT;
     const hint = unlistedCount > 0 ? `Search to find ${unlistedCount} more.` : "";
-    list.replaceChildren(...checkboxes, createParagraph(matches.length ? hint : emptyText));
+    const getEmptyText = () => (typeof emptyText === "string" ? emptyText : emptyText());
+    list.replaceChildren(...checkboxes, createParagraph(matches.length ? hint : getEmptyText()));
   });
   const element = createElement("div", { className: "fields" }, search.input, search.errorElement, list);
   return { chosen, element, reload: search.reload };

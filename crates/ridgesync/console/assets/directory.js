@@ -72,11 +72,21 @@ export function countNames(entries) {
 /** Labels `boards`. A name that several of them share is followed by the id. @param {Board[]} boards */
 export function labelBoards(boards) {
   const nameCounts = countNames(boards);
-  return boards.map(({ id, name, state, closed }) => {
-    const notes = [name !== null && nameCounts.get(name) !== 1 && id, state === "joining" && state, closed && "closed"];
+  return boards.map(({ id, name, state, closed, access_group: group }) => {
+    const notes = [
+      name !== null && nameCounts.get(name) !== 1 && id,
+      group && `only ${isolateText(group)}`,
+      state === "joining" && state,
+      closed && "closed",
+    ];
     const suffix = notes.filter(Boolean).join(", ");
     return { value: id, label: isolateText(name ?? id) + (suffix && ` (${suffix})`) };
   });
+}
+
+/** Says who can read `board`. @param {Board} board */
+export function describeReaders({ id, name, access_group: group }) {
+  return `${group ? `Only access group ${isolateText(group)}` : "Every device"} can read ${isolateText(name ?? id)}.`;
 }
 
 /** @param {Board[]} boards */

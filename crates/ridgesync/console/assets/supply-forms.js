@@ -2,7 +2,7 @@
 
 import { encodeJson, isStaleWrite, listItems, locateItem } from "./api.js";
 import { createCheckbox, createIntegerField, createPicker, createSelect, MAX_CHOICE_COUNT } from "./controls.js";
-import { labelBoards, listBoards } from "./directory.js";
+import { describeReaders, findBoard, labelBoards, listBoards } from "./directory.js";
 import { createElement, createParagraph } from "./dom.js";
 import { formatField, formatTitle, isolateText } from "./format.js";
 import { buildTransaction, openWriteForm } from "./forms.js";
@@ -36,6 +36,11 @@ export function openMoveForm(board, task) {
   const draw = createDrawControl();
   openWriteForm(`Move ${formatTitle(task)}`, [destination.element, draw.element], "Move", async (form) => {
     const { value: to, text: name } = destination.select.selectedOptions[0];
+    const [source, target] = [findBoard(board), findBoard(to)];
+    if (source && target && source.access_group !== target.access_group)
+      throw new Error(
+        `A task moves only between boards with the same readers. ${describeReaders(source)} ${describeReaders(target)}`,
+      );
     /** @param {Addition} [drawn] */
     const buildMove = (drawn) =>
       buildTransaction(

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { fillForm, findRow, openBoard, openConsole, submitForm, tapButton } from "./browser.js";
+import { attemptForm, fillForm, findRow, openConsole, submitForm, tapButton } from "./browser.js";
 import { startDevices } from "./fleet.js";
 
 test("creates a restricted board, and removes it when the grant is withdrawn", async (context) => {
@@ -26,7 +26,7 @@ test("puts the names of attached files in values, and none in a field name", asy
   medic.runFleetCommand("grant", "medic", "medical");
   const board = (await medic.request("POST", "/v1/boards", { name: "Patients", access_group: "medical" })).id;
   await medic.commit({ op: "create", board, item: "p1", fields: { title: "Burn" } });
-  const { page, assertClean } = await openBoard(context, medic, "Patients");
+  const { page, assertClean } = await openConsole(context, medic);
   const names = ["Jane Roe left arm.jpg", "Jane Roe right arm.jpg"];
   for (const name of names) {
     await tapButton(findRow(page, "Burn"), "Edit");
@@ -42,5 +42,45 @@ test("puts the names of attached files in values, and none in a field name", asy
     Object.values(attachments).map(({ name }) => name),
     names,
   );
+  assertClean();
+});
+
+test("says that a board is restricted to a device without the grant, which can leave it", async (context) => {
+  const [hq, engine, truck] = await startDevices(context, "hq", "engine", "truck");
+  hq.runFleetCommand("grant", "hq", "medical");
+  const board = (await hq.request("POST", "/v1/boards", { name: "Patients", access_group: "medical" })).id;
+  await engine.request("POST", "/v1/sync", { address: hq.listen, names: true });
+  const { page } = await openConsole(context, engine);
+  await tapButton(page, "Join");
+  await page.getByPlaceholder("Search: Board").last().fill("Patients");
+  await page.getByText("This device has no grant for 1 restricted board").waitFor();
+  await page.getByPlaceholder("Search: Board").last().fill(board);
+  await page.getByText(/is restricted to .?medical.?; this device has no grant/).waitFor();
+
+  await truck.request("PATCH", "/v1/replica-set", { join: [board] });
+  const joiner = (await openConsole(context, truck)).page;
+  await joiner.getByText("Joining.").waitFor();
+  await truck.syncWith(hq);
+  await joiner.getByText(/is restricted to .?medical.?; this device has no grant/).waitFor();
+  await tapButton(joiner, "Leave it");
+  await joiner.getByText("This device has left board").waitFor();
+  hq.runFleetCommand("grant", "truck", "medical");
+  await truck.syncWith(hq);
+  assert.equal((await truck.listBoards())[0].state, "absent");
+});
+
+test("marks restricted boards, and says who can read each board of a refused move", async (context) => {
+  const [medic] = await startDevices(context, "medic");
+  medic.runFleetCommand("grant", "medic", "medical");
+  const board = (await medic.request("POST", "/v1/boards", { name: "Patients", access_group: "medical" })).id;
+  const roads = await medic.createBoard("Roads");
+  await medic.commit({ op: "create", board, item: "p1", fields: { title: "Burn" } });
+  const { page, assertClean } = await openConsole(context, medic);
+  await tapButton(page, "Patients (only medical)");
+  await tapButton(findRow(page, "Burn"), "Move");
+  await page.getByLabel("To board", { exact: true }).selectOption(roads);
+  await attemptForm(page);
+  await page.getByText("Only access group medical can read Patients. Every device can read Roads.").waitFor();
+  assert.deepEqual(await medic.readItems(roads), {});
   assertClean();
 });

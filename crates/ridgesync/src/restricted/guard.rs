@@ -194,8 +194,12 @@ impl WriteGuard {
                 Operation::Create { board, .. } | Operation::Set { board, .. } => self.find_cipher(*board)?,
                 Operation::Move { board, to, .. } => {
                     self.find_cipher(*board).and(self.find_cipher(*to))?;
-                    self.check_same_group(*board, *to, "create the task there, and delete it here")
-                        .map(|()| None)?
+                    self.check_same_group(
+                        *board,
+                        *to,
+                        "a task moves only between boards that the same devices can read",
+                    )
+                    .map(|()| None)?
                 }
                 Operation::Add { board, .. } | Operation::Delete { board, .. } => {
                     self.find_group(*board).map(|_| None)?
