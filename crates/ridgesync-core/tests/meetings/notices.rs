@@ -2,7 +2,7 @@
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::Operation;
+use ridgesync_core::items::{Operation, SEALED_PREFIX};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, DeviceId, Notice, SignedNotice};
 use serde_json::{Value, json};
@@ -218,4 +218,28 @@ fn an_edit_arrives_only_after_all_notices_of_its_sender() {
             }
         }
     }
+}
+
+#[test]
+fn entry_on_a_restricted_board_never_precedes_a_statement() {
+    let mut fleet = Fleet::new(&["*", "A"]);
+    let notice = Notice::Statement([0; 200].into());
+    let statement = SignedNotice { notice: notice.clone(), signature: Vec::new() };
+    apply_deliveries(&mut fleet.replicas[TABLET], vec![Delivery::Notices(vec![statement])], fleet.now)
+        .unwrap();
+    let board = fleet.replicas[TABLET].create_board(&format!("{SEALED_PREFIX}name")).unwrap();
+    let ordinary = fleet.add(TABLET, "A");
+    let restricted = fleet.commit(TABLET, json!([{"op": "create", "board": board, "item": "patient"}]));
+    let mut has_ordinary_preceded = false;
+    for byte_limit in (0..).step_by(10) {
+        let is_complete = fleet.meet_briefly(TABLET, ARCHIVE, byte_limit);
+        let view = fleet.replicas[ARCHIVE].view();
+        let has_statement = view.get_statements().iter().any(|signed| signed.notice == notice);
+        assert!(has_statement || !view.whole_dots().contains(restricted), "after {byte_limit} bytes");
+        has_ordinary_preceded |= !has_statement && view.whole_dots().contains(ordinary);
+        if is_complete {
+            break;
+        }
+    }
+    assert!(has_ordinary_preceded && fleet.replicas[ARCHIVE].view().visible_cut().contains(restricted));
 }

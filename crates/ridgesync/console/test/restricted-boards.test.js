@@ -52,9 +52,9 @@ test("says that a board is restricted to a device without the grant, which can l
   await engine.request("POST", "/v1/sync", { address: hq.listen, names: true });
   const { page } = await openConsole(context, engine);
   await tapButton(page, "Join");
-  await page.getByPlaceholder("Search: Board").last().fill("Patients");
+  await page.getByRole("dialog").getByLabel("Search: Board").fill("Patients");
   await page.getByText("This device has no grant for 1 restricted board").waitFor();
-  await page.getByPlaceholder("Search: Board").last().fill(board);
+  await page.getByRole("dialog").getByLabel("Search: Board").fill(board);
   await page.getByText(/is restricted to .?medical.?; this device has no grant/).waitFor();
 
   await truck.request("PATCH", "/v1/replica-set", { join: [board] });

@@ -9,6 +9,7 @@ mod identity;
 mod lifecycle;
 mod links;
 mod live_queries;
+mod missing_keys;
 #[cfg(target_os = "linux")]
 mod namespaces;
 #[cfg(target_os = "linux")]

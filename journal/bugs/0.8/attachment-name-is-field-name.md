@@ -1,0 +1,23 @@
+# An attachment's file name was its field name
+
+> Relays could read the file names on restricted boards, and each file took a column of its own.
+
+**How it showed.** A relay without the grant had "patient 4711 burn left arm" in its store. `board show` printed 1.15 GB for 5,000 items with one photo each.
+
+**Cause.** `attachment add` and the console named the field after the file and its hash. Field names are not encrypted, and each is a column.
+
+**Fix.** A reference has an optional `name`, stored as `/NAME` after the size. The field is `attachment-PREFIX-N`, with the lowest free N, under a precondition that it is free.
+
+| field name | concurrent writers | columns |
+|---|---|---|
+| `attachment-N` | Two devices overwrite each other | The most files of an item |
+| With digits of the hash, or random ones | Safe | One for each file |
+| With the device's index | A restored device overwrites its earlier file | Devices times files of an item |
+| **With 32 bits of the lineage** | Safe, unless a restore keeps the lineage | The same |
+
+**Left.** A board to which many devices attach still has a column for each. A number is used again once its field is removed, so a concurrent removal of the earlier file by another device can remove the later one.
+Elements of a list end both: replace `attachment_field_prefix`, `commands/attachment_field.rs` and `chooseField` by `append`. Fields of 0.7.0 keep their names, in the log for good.
+A flag such as `prefetch` fits between the size and the `/`.
+
+**Tests.** `safety/attachment_name_leaks_from_restricted_board`, `safety/concurrent_attachments_replace_each_other`, `progress/attachments_make_board_table_quadratic`,
+`answers/each_attachment_adds_export_column`, and `restricted-boards.test.js`.
