@@ -1,5 +1,6 @@
-"""Expected: files that are attached to one item concurrently all stay: on two devices, by parallel commands, and on a restored device.
-The default field names recur, so two writers must never choose the same one. The control attaches one file.
+"""Expected: files that are attached to one item concurrently all stay: on two devices, by parallel commands, and on a
+restored device. The default field names recur, so two writers must never choose the same one. The control attaches one
+file.
 """
 
 from concurrent.futures import ThreadPoolExecutor

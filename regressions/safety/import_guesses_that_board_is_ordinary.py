@@ -1,5 +1,6 @@
 """Expected: an import keeps the group of an exported board, and refuses a file that may be meant as restricted.
-Release 0.7.0 created or filled an ordinary board in each of these situations. The control imports only an ordinary file.
+Release 0.7.0 created or filled an ordinary board in each of these situations. The control imports only an ordinary
+file.
 """
 
 import json
