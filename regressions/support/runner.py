@@ -20,12 +20,13 @@ SUPPORT_PARENT = Path(__file__).resolve().parent.parent
 DEFAULT_TIMEOUT_S = 300
 MAX_REASON_LENGTH = 500
 OUTPUT_TAIL_LINE_COUNT = 25
-# The variables that name the binaries of releases 0.3.0 to 0.6.0, and the commit to build if one is not set.
+# The variables that name the binaries of releases 0.3.0 to 0.7.0, and the commit to build if one is not set.
 RELEASE_COMMITS = {
     "REGRESSION_PREVIOUS_BINARY": "995f562",
     "REGRESSION_0_4_BINARY": "fddf0b0",
     "REGRESSION_0_5_BINARY": "e7399e8",
     "REGRESSION_0_6_BINARY": "24b4a28a",
+    "REGRESSION_0_7_BINARY": "b1624f98",
 }
 # The verdicts of a case that expected_failures.txt lists.
 LISTED_VERDICTS = {"FAIL": "XFAIL", "PASS": "XPASS"}

@@ -27,6 +27,11 @@ def use_release_0_6():
     support.fleet.BINARY = os.environ["REGRESSION_0_6_BINARY"]
 
 
+def use_release_0_7():
+    """Makes later commands and starts use REGRESSION_0_7_BINARY, which is release 0.7.0."""
+    support.fleet.BINARY = os.environ["REGRESSION_0_7_BINARY"]
+
+
 def use_binary_under_test():
     """Makes later commands and starts use the binary under test."""
     support.fleet.BINARY = BINARY

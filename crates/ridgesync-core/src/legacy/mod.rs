@@ -13,6 +13,8 @@ mod past_bounds;
 mod store3;
 mod store5;
 mod store7;
+#[cfg(test)]
+mod tests;
 mod unverified_boards;
 
 use self::convert7::Format;

@@ -103,7 +103,7 @@ pub enum BundleFileError {
     #[error("the file is not a ridgesync bundle")]
     NotBundle,
     /// Another release has written it.
-    #[error("the bundle has protocol version {found}, and this release reads {expected}")]
+    #[error("the bundle has format version {found}, and this release reads {expected}")]
     UnsupportedVersion {
         /// The file's version.
         found: u8,

@@ -17,6 +17,7 @@ mod network;
 #[cfg(target_os = "linux")]
 mod network_changes;
 mod recoveries;
+mod released_features;
 mod released_formats;
 mod repairs;
 #[cfg(target_os = "linux")]

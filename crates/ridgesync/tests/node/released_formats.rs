@@ -10,10 +10,11 @@ use ridgesync::http::client::Client;
 use ridgesync::http::types::{BoardContent, ReadRequest};
 use ridgesync::{Node, NodeConfig};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 
 use crate::support::*;
 
-const FIXTURES: [(&str, &[u8]); 7] = [
+const FIXTURES: [(&str, &[u8]); 8] = [
     ("format 2", include_bytes!("fixtures/store-format-2.tar.zst")),
     ("format 3", include_bytes!("fixtures/store-format-3.tar.zst")),
     ("format 4", include_bytes!("fixtures/store-format-4.tar.zst")),
@@ -21,6 +22,7 @@ const FIXTURES: [(&str, &[u8]); 7] = [
     ("format 5 with faults", include_bytes!("fixtures/store-format-5-faults.tar.zst")),
     ("format 6", include_bytes!("fixtures/store-format-6.tar.zst")),
     ("format 6 with faults", include_bytes!("fixtures/store-format-6-faults.tar.zst")),
+    ("format 7", include_bytes!("fixtures/store-format-7.tar.zst")),
 ];
 const YEAR_S: i64 = 365 * 86_400;
 
@@ -79,7 +81,7 @@ struct ReleasedFleet {
     elapsed_s: i64,
     /// Whether its entries lack request hashes, so that the upgrade of the dispatcher commits one that announces them.
     announces_requests: bool,
-    has_format_6: bool,
+    predates_format_6: bool,
 }
 
 impl ReleasedFleet {
@@ -88,19 +90,14 @@ impl ReleasedFleet {
         let variants = FIXTURES.into_iter().flat_map(|fixture| [(fixture, "killed"), (fixture, "stopped")]);
         variants.map(|((label, bytes), variant)| {
             println!("opening the {variant} directories of {label}");
-            let fleet = Fleet(tempfile::tempdir().unwrap());
-            tar::Archive::new(zstd::Decoder::new(bytes).unwrap()).unpack(&fleet.0).unwrap();
-            for entry in fs::read_dir(fleet.get_path(variant)).unwrap().map(Result::unwrap) {
-                fs::rename(entry.path(), fleet.0.path().join(entry.file_name())).unwrap();
-            }
-            let expected = serde_json::from_slice(&fs::read(fleet.get_path("expected.json")).unwrap());
+            let (fleet, expected) = unpack_fixture(bytes, variant);
             Self {
                 fleet,
-                expected: expected.unwrap(),
+                expected,
                 nodes: BTreeMap::new(),
                 elapsed_s: 0,
                 announces_requests: matches!(label, "format 2" | "format 3" | "format 5 with faults"),
-                has_format_6: label.starts_with("format 6"),
+                predates_format_6: label < "format 6",
             }
         })
     }
@@ -160,7 +157,18 @@ impl ReleasedFleet {
     }
 }
 
-async fn call_api<T>(node: &Node, call: impl FnOnce(&Client) -> T) -> T {
+/// The directories of `variant`, which is `killed` or `stopped`, and the answers of the released binary.
+pub fn unpack_fixture<Answers: DeserializeOwned>(bytes: &[u8], variant: &str) -> (Fleet, Answers) {
+    let fleet = Fleet(tempfile::tempdir().unwrap());
+    tar::Archive::new(zstd::Decoder::new(bytes).unwrap()).unpack(&fleet.0).unwrap();
+    for entry in fs::read_dir(fleet.get_path(variant)).unwrap().map(Result::unwrap) {
+        fs::rename(entry.path(), fleet.0.path().join(entry.file_name())).unwrap();
+    }
+    let expected = serde_json::from_slice(&fs::read(fleet.get_path("expected.json")).unwrap());
+    (fleet, expected.unwrap())
+}
+
+pub async fn call_api<T>(node: &Node, call: impl FnOnce(&Client) -> T) -> T {
     let server = ApiServer::start(node.clone(), ([127, 0, 0, 1], 0).into()).await.unwrap();
     let result =
         tokio::task::block_in_place(|| call(&Client::from_data_directory(node.data_directory()).unwrap()));
@@ -221,7 +229,7 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 assert_eq!(node.view().list_boards(), expected_boards, "{name}");
                 // These devices have both commits, and exclude the retry at start. Release 0.5.0 showed the retry's status until an archive wrote back.
                 let mut expected_items = expected.items.clone();
-                if ["compensating", "mate"].contains(&name.as_str()) && !released.has_format_6 {
+                if ["compensating", "mate"].contains(&name.as_str()) && released.predates_format_6 {
                     for (board, content) in &mut expected_items {
                         if let Some(item) = content.items.get_mut("compensating") {
                             item.clone_from(&released.expected.converged[board].items["compensating"]);
@@ -365,7 +373,7 @@ async fn released_mirrors_alone_restore_what_each_tablet_showed() {
     for released in ReleasedFleet::unpack_all() {
         for (name, expected) in &released.expected.devices {
             let directory = released.fleet.get_path(name);
-            if !released.has_format_6 || !directory.join("board-mirror").exists() {
+            if released.predates_format_6 || !directory.join("board-mirror").exists() {
                 continue;
             }
             fs::remove_dir_all(directory.join("store")).unwrap();
