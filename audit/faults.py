@@ -144,8 +144,8 @@ class FaultInjector:
             # Request ids are stored in the damaged file, and the mirror has only the unarchived ones.
             client.states.clear()
             self.history.append("damage", node.name)
-            self.fleet.damaged_nodes.add(node)
             node.stop(generator.choice([signal.SIGKILL, signal.SIGTERM]))
+            self.fleet.record_damage(node)
             paths = [node.directory / "store" / name for name in ("store.db", "store.db-wal")]
             path = generator.choice([path for path in paths if path.exists() and path.stat().st_size])
             data = bytearray(path.read_bytes())

@@ -11,6 +11,7 @@ import signal
 import subprocess
 import threading
 import time
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +27,8 @@ RELEASE_0_4 = (0, 4)
 DEFECT_PATTERN = re.compile("panicked|session failed.*(malformed data|protocol violation)")
 # A session can be the first to read the bytes that a fault has changed in a store.
 STORE_DAMAGE_TEXT = "the store is damaged: malformed data"
+# A session that was reading the damaged store can log its failure this long after its rebuild has begun.
+REBUILD_TEXT, MAX_REPORT_DELAY_S = "rebuilding the store", 10
 
 
 class Violation(Exception):
@@ -250,13 +253,35 @@ class Node:
         require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
 
 
+def find_defect(log_lines: list[str], damage_line_indexes: set[int]) -> str | None:
+    """The first line with a defect. Store damage is expected from each injection until the next rebuild."""
+
+    def parse_time_s(line: str) -> float:
+        return datetime.fromisoformat(line.split()[0]).timestamp()
+
+    is_damaged, rebuild_line = False, None
+    for index, line in enumerate(log_lines):
+        is_damaged |= index in damage_line_indexes
+        if is_damaged and REBUILD_TEXT in line:
+            is_damaged, rebuild_line = False, line
+        is_expected = STORE_DAMAGE_TEXT in line and (
+            is_damaged
+            or rebuild_line
+            and parse_time_s(line) <= parse_time_s(rebuild_line) + MAX_REPORT_DELAY_S
+        )
+        if DEFECT_PATTERN.search(line.replace(STORE_DAMAGE_TEXT, "") if is_expected else line):
+            return line
+    return None
+
+
 class Fleet:
     def __init__(self, binary: Path, directory: Path, upgrade_binary: Path | None = None) -> None:
         self.binary = binary
         self.upgrade_binary = upgrade_binary
         self.directory = directory
         self.nodes: list[Node] = []
-        self.damaged_nodes: set[Node] = set()
+        # For each node, the number of lines in its log at each damage of its store.
+        self.damage_line_indexes: dict[Node, set[int]] = {}
         self.run_command("init")
 
     def run_command(self, *arguments: str) -> None:
@@ -301,11 +326,15 @@ class Fleet:
     def empty_disk(self, node: Node) -> None:
         node.replace_directory(self.directory / f"{node.name}.empty")
 
+    def record_damage(self, node: Node) -> None:
+        self.damage_line_indexes.setdefault(node, set()).add(len(node.log_path.read_text().splitlines()))
+
     def check_logs(self) -> None:
         for node in self.nodes:
-            for line in node.log_path.read_text().splitlines():
-                checked = line.replace(STORE_DAMAGE_TEXT, "") if node in self.damaged_nodes else line
-                require(not DEFECT_PATTERN.search(checked), f"{node.log_path} reports: {line}")
+            line = find_defect(
+                node.log_path.read_text().splitlines(), self.damage_line_indexes.get(node, set())
+            )
+            require(line is None, f"{node.log_path} reports: {line}")
 
     def write_statuses(self) -> None:
         for node in self.nodes:

@@ -9,3 +9,5 @@
 | `meetings::devices_with_different_codecs_catch_up_and_join_in_the_plain_encoding`, the model's `has_codec`, and the plain counts in `plain_sets_round_trip` | Deleted | Codec negotiation is deleted. Bundles still use the plain sets. Without the draw of `has_codec`, each seed of the model has another execution. |
 | `simulate/link_check.rs` | `MAX_UPLOAD_WAIT_BYTES` is 512 KiB again | It had been raised with the engine's limit. |
 | `model::board_mirrors::rebuild_tablet` | A slot that shares its id with a due task is compared without its suffix | Seed 164 of the clock model: the recovery's repair moved the due task `b` away, so its namesake `b~6c453a72` became `b`. The old filter then dropped that slot on one side only. All its other bytes are still compared. |
+| `damaged_tablet_answers_like_twin` | Seeds 0 to 2 run again, beside 10 and 11 | They had been dropped without a reason. |
+| The audit's check of the logs | A report of a damaged store is allowed only from an injected damage until 10 s after the next rebuild | It had been allowed for the node's whole run. |

@@ -5,4 +5,4 @@ The control damages nothing. `TWIN_SEEDS=FIRST..END` selects other seeds.
 
 from support.damaged_twin import check_damaged_twins
 
-check_damaged_twins("10..12", is_archive=False)
+check_damaged_twins("0..3,10..12", is_archive=False)

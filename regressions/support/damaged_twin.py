@@ -312,5 +312,6 @@ def check_damaged_twin(seed, is_archive):
 
 
 def check_damaged_twins(default_seeds, is_archive):
-    for seed in range(*map(int, os.environ.get("TWIN_SEEDS", default_seeds).split(".."))):
-        check_damaged_twin(seed, is_archive)
+    for seeds in os.environ.get("TWIN_SEEDS", default_seeds).split(","):
+        for seed in range(*map(int, seeds.split(".."))):
+            check_damaged_twin(seed, is_archive)
