@@ -102,6 +102,7 @@ pub(super) fn compute_assured_knowledge(
                 });
                 if event != DiskEvent::Backup {
                     (knowledge.changed_at, knowledge.lost_disk_at) = (at, Some(at));
+                    knowledge.holdings.undetected_damage = EntrySet::default();
                 }
             }
             Occurrence::ContactStart(contact) if schedule.contacts[contact].is_assured => {
@@ -396,12 +397,22 @@ impl<'a> AssuredFlood<'a> {
         devices
             .iter()
             .for_each(|&device| round_trips.answer_refills(&self.knowledge[device].holdings.written));
-        let refill_bytes = self.sizes.sum_entry_bytes(&round_trips.collect_refill_entries());
+        let refill_bytes = self.count_refill_bytes(round_trips);
         let relays =
             devices.iter().filter(|&&device| !self.is_archive(device) && self.has_room(device, refill_bytes));
         offer.relayed = relays
             .map(|&device| (device, round_trips.select_for_relay(&self.knowledge[device].round_trips)))
             .collect();
+    }
+
+    /// The room that the refills of `round_trips` can take. A relay keeps as much of each answer as fits, also of one that is
+    /// not assured, so every requested entry counts until its archive has it.
+    fn count_refill_bytes(&self, round_trips: &RoundTrips) -> usize {
+        let lacking = round_trips.list_refill_requests().map(|(archive, requested)| {
+            requested.difference(&self.knowledge[archive].holdings.collect_received())
+        });
+        let answered = round_trips.collect_refill_entries();
+        self.sizes.sum_entry_bytes(&lacking.fold(answered, |all, entries| all.union(&entries)))
     }
 
     /// A tablet that stores all of another's active boards can answer it, whatever it has evicted and whatever the link.

@@ -157,6 +157,9 @@ impl DeviceChecker<'_> {
                 }
             }
             RecordKind::EntriesDamaged => {
+                self.trace_event(record.at, HoldingsEvent::Damaged(collect_entries()))
+            }
+            RecordKind::DamageRemoved => {
                 self.trace_event(record.at, HoldingsEvent::Removed(collect_entries()))
             }
             RecordKind::WriteOff => self.trace_event(record.at, HoldingsEvent::WrittenOff(collect_entries())),

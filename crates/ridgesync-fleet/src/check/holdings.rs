@@ -19,8 +19,10 @@ pub(super) enum HoldingsEvent {
     /// It shows these entries, or entries that they happen before. After a write-off, the latter excludes the transactions
     /// that its active boards still lack, if they precede a written-off entry that the shown entry follows.
     Shown(Range<u32>),
-    /// Relay data that a full disk was allowed to drop, or archived entries that an injected fault damaged.
+    /// Relay data that a full disk was allowed to drop, or damaged entries that the device has found.
     Removed(EntrySet),
+    /// Archived entries that an injected fault damaged.
+    Damaged(EntrySet),
     ActiveBoardsChanged(Box<FixedBitSet>),
     /// It has joined a board, which its earlier requests do not name.
     Joined(usize),
@@ -37,6 +39,8 @@ pub(super) struct Holdings {
     /// The part of `offered` that a device other than a relay had room for.
     carried: EntrySet,
     pub written: EntrySet,
+    /// The damaged entries that the device has not found. It does not ask for them again, so no offer restores them.
+    pub undetected_damage: EntrySet,
     /// What the device shows, with its causal past.
     pub shown: EntrySet,
     /// `shown`, and what the device must show, with its causal past.
@@ -74,7 +78,11 @@ impl Holdings {
         for event in events {
             match event {
                 HoldingsEvent::Shown(range) => shown.push(range.clone()),
-                HoldingsEvent::Removed(removed) => {
+                HoldingsEvent::Removed(removed) | HoldingsEvent::Damaged(removed) => {
+                    self.undetected_damage = match event {
+                        HoldingsEvent::Damaged(_) => self.undetected_damage.union(removed),
+                        _ => self.undetected_damage.difference(removed),
+                    };
                     self.offered = self.offered.difference(removed);
                     self.carried = self.carried.difference(removed);
                     self.written = self.written.difference(removed);
@@ -120,7 +128,10 @@ impl Holdings {
     /// `expired`, unless it wrote them.
     pub fn collect_retained(&self, is_relay: bool, archived: &EntrySet, expired: &EntrySet) -> EntrySet {
         let custody = self.written.union(&self.visible.union(&self.carried).difference(archived));
-        if is_relay { self.offered.difference(expired).union(&custody) } else { custody }
+        match is_relay {
+            true => self.offered.difference(expired).difference(&self.undetected_damage).union(&custody),
+            false => custody,
+        }
     }
 
     /// Extends `closed` by the entries of `available` whose predecessors it has. After a write-off the device can show

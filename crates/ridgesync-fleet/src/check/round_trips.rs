@@ -138,6 +138,11 @@ impl RoundTrips {
         self.refills.get(&archive).filter(|refill| refill.lost_at == lost_at).map(|refill| &refill.entries)
     }
 
+    /// Each archive that asks for a refill, with the entries that it has asked for.
+    pub fn list_refill_requests(&self) -> impl Iterator<Item = (usize, &EntrySet)> {
+        self.refills.iter().map(|(&archive, refill)| (archive, &refill.requested))
+    }
+
     pub fn collect_refill_entries(&self) -> EntrySet {
         self.refills.values().fold(EntrySet::default(), |all, refill| all.union(&refill.entries))
     }

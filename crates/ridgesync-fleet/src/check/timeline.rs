@@ -78,6 +78,7 @@ impl<'a> Timeline<'a> {
             | RecordKind::Retention { .. }
             | RecordKind::WriteOff
             | RecordKind::EntriesDamaged
+            | RecordKind::DamageRemoved
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }
             | RecordKind::HeldBack { .. } => Ok(()),

@@ -69,6 +69,8 @@ pub(crate) enum RecordKind {
     EntriesDamaged,
     /// This archive named entries as missing, and wrote them off.
     WriteOff,
+    /// The device has removed or replaced damaged entries. Until then it took them for intact.
+    DamageRemoved,
 }
 
 /// A scripted transaction as it was sent, and the answer.

@@ -153,6 +153,11 @@ impl Recorder {
         self.encoder.push_record(at, &RecordKind::EntriesDamaged, &Vec::from_iter(dots.iter()), &[]);
     }
 
+    /// The store no longer has the damaged copies of `dots`, so the device can receive them again.
+    pub fn record_damage_removal(&mut self, at: f64, dots: &DotSet) {
+        self.encoder.push_record(at, &RecordKind::DamageRemoved, &Vec::from_iter(dots.iter()), &[]);
+    }
+
     /// The device cannot work for `duration_s` from `at`, for a reason that the scenario does not script.
     pub fn record_downtime(&mut self, at: f64, duration_s: f64) {
         self.push_kind(at, RecordKind::Downtime { duration_s });

@@ -73,6 +73,11 @@ impl DiskFaults {
         std::mem::take(&mut lock(&self.0).has_lost_power)
     }
 
+    /// The entries that fail their checksum.
+    pub fn get_damaged(&self) -> DotSet {
+        lock(&self.0).damaged.clone()
+    }
+
     /// Replaces the set of damaged entries, and returns the previous one.
     pub fn change_damaged(&self, change: impl FnOnce(&DotSet) -> DotSet) -> DotSet {
         let mut state = lock(&self.0);

@@ -433,3 +433,41 @@ proptest! {
         }
     }
 }
+
+/// Tasks pass through three boards, which each keep the stamps of their fields. The courier's budget holds the boards only
+/// in the second run, and the archive has no other way to the tablet b.
+#[test]
+fn a_round_trip_is_due_only_through_a_relay_that_has_room_for_the_boards() {
+    let count_unreachable = |budget_bytes: u64| {
+        let mut lines = vec![
+            json!({"type": "scenario", "name": "test", "duration_s": 9000}),
+            json!({"type": "link", "name": "wifi", "bytes_per_s": 2_500_000, "rtt_ms": 5}),
+            json!({"type": "device", "name": "east", "archive": true}),
+            json!({"type": "device", "name": "a"}),
+            json!({"type": "device", "name": "b"}),
+            json!({"type": "device", "name": "c", "relay_budget_bytes": budget_bytes}),
+        ];
+        lines.extend(
+            ["x", "y", "z"]
+                .map(|name| json!({"type": "board", "name": name, "holders": ["a", "b"], "items": []})),
+        );
+        let build_write =
+            |at: u32, operation| json!({"type": "transaction", "at": at, "device": "a", "ops": [operation]});
+        lines.extend((0..100).map(|index| build_creation(index, 1.0, "a")));
+        for (at, board, to) in [(2, "x", "y"), (3, "y", "z")] {
+            lines.extend(
+                (0..100).map(|_| build_write(at, json!({"op": "move", "board": board, "pick": 0, "to": to}))),
+            );
+        }
+        let meetings = [["a", "east"], ["c", "east"], ["b", "c"], ["c", "east"], ["b", "c"]];
+        lines.extend(
+            (0..).zip(meetings).map(|(index, devices)| build_meeting(10 + 1000 * index, "wifi", &devices)),
+        );
+        let text = String::from_iter(lines.iter().map(|line| format!("{line}\n")));
+        let options = SimulationOptions { retention_s: 60, ..SimulationOptions::default() };
+        let ending = simulate_scenario(&Scenario::parse(text.as_bytes()).unwrap(), &options).unwrap().ending;
+        assert_eq!(ending.undelivered_count, 0, "budget_bytes {budget_bytes}");
+        ending.unreachable_count
+    };
+    assert_eq!([50_000, 70_000].map(count_unreachable), [300, 0]);
+}

@@ -334,3 +334,21 @@ fn a_tablet_that_does_not_relay_takes_the_successor_of_a_written_off_entry() {
         assert_eq!(script.count_undelivered(), expected, "is_delivered {is_delivered}");
     }
 }
+
+/// The archive a's write reaches the relay b at 10 s, is damaged there at 30 s, and is offered to b again at 40 s.
+#[test]
+fn an_offer_restores_a_damaged_entry_only_after_the_relay_has_found_the_damage() {
+    for (found_at, expected) in [(Some(35.0), 1), (Some(60.0), 0), (Some(71.0), 0), (None, 0)] {
+        let mut script = Script::new(&[
+            build_write(1, "a", &["x"]),
+            build_wifi_meeting(10, ["a", "b"]),
+            build_wifi_meeting(40, ["a", "b"]),
+            build_wifi_meeting(70, ["b", "c"]),
+        ]);
+        script.scenario.devices[A].archive = true;
+        let dots = DotSet::from_iter([script.commit(0)]);
+        script.recorders[B].record_damage(30.0, &dots);
+        found_at.into_iter().for_each(|at| script.recorders[B].record_damage_removal(at, &dots));
+        assert_eq!(script.count_undelivered(), expected, "found_at {found_at:?}");
+    }
+}

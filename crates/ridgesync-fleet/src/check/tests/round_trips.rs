@@ -188,3 +188,24 @@ fn an_archive_may_write_off_only_what_meetings_could_not_bring() {
         assert_eq!((report.totals.written_off_count, report.totals.repair_count), (1, 0));
     }
 }
+
+/// The archive a has lost c's write and 20 of its own. The relay b may have filled its budget with those from other holders.
+#[test]
+fn a_refill_is_due_only_if_the_relay_has_room_for_all_that_the_archive_requests() {
+    for (budget_bytes, expected) in [(1_000, 0), (4_000, 1)] {
+        let writes =
+            [build_write(1, "c", &["x"])].into_iter().chain((0..20).map(|_| build_write(3, "a", &["y"])));
+        let visits = [(10, "a"), (100, "a"), (150, "c"), (200, "a")];
+        let visits = visits.map(|(at, peer)| build_meeting(at, 40, "wifi", ["b", peer]));
+        let mut script = Script::new(&Vec::from_iter(writes.chain(visits)));
+        script.scenario.devices[ARCHIVE].archive = true;
+        script.scenario.devices[RELAY].relay_budget_bytes = Some(budget_bytes);
+        script.recorders[ARCHIVE].record_backup(0.5);
+        let dot = script.commit(0);
+        script.show(ARCHIVE, 2.0, &[dot]);
+        (1..=20).for_each(|event| _ = script.commit(event));
+        script.recorders[ARCHIVE].record_restart(90.0, Disk::Restored, &[0, 1, 2], &DotSet::new());
+        script.recorders[ARCHIVE].record_write_off(500.0, &MissingTransactions { first: dot, last: dot });
+        assert_eq!(script.list_violated_promises().len(), expected, "budget_bytes {budget_bytes}");
+    }
+}

@@ -37,6 +37,9 @@ impl Host<'_> {
         let (disk, store) =
             self.next_disk.take().unwrap_or_else(|| (Disk::Kept, self.replica.store().clone()));
         self.start_count += 1;
+        if disk != Disk::Kept {
+            self.recorded_damage = DotSet::new();
+        }
         self.replica = open_replica(self.environment, (self.index, self.start_count), self.id, store)?;
         let view = self.replica.view();
         let active = self.list_indexes(view.boards().keys());
@@ -67,6 +70,19 @@ impl Host<'_> {
             let chosen = index.and_then(|index| candidates.iter().nth(index)).into_iter().collect();
             store.faults.change_damaged(|damaged| damaged.union(&chosen));
             self.recorder.record_damage(to_seconds(self.now), &chosen);
+            self.recorded_damage = self.recorded_damage.union(&chosen);
+        }
+    }
+
+    /// Records the damaged entries that the last flush has removed or replaced.
+    pub(super) fn record_damage_removal(&mut self) {
+        if self.recorded_damage.is_empty() {
+            return;
+        }
+        let removed = self.recorded_damage.difference(&self.replica.store().faults.get_damaged());
+        if !removed.is_empty() {
+            self.recorded_damage = self.recorded_damage.difference(&removed);
+            self.recorder.record_damage_removal(to_seconds(self.now), &removed);
         }
     }
 

@@ -56,6 +56,8 @@ pub struct Host<'a> {
     sent_requests: Vec<SentRequest<'a>>,
     /// With a `retry_count`, the visible cut of the last recorded change or restart.
     recorded_cut: DotSet,
+    /// The entries whose damage is recorded, and whose removal is not.
+    recorded_damage: DotSet,
     start_count: u64,
     read_count: usize,
     next_maintenance: Micros,
@@ -112,6 +114,7 @@ impl<'a> Host<'a> {
             next_disk: None,
             sent_requests: Vec::new(),
             recorded_cut: DotSet::new(),
+            recorded_damage: DotSet::new(),
             start_count: 0,
             read_count: 0,
             next_maintenance: 0,
@@ -264,7 +267,10 @@ impl<'a> Host<'a> {
             let (now, replica) = (self.get_time(), &mut self.replica);
             let error =
                 match mutation(replica, now).and_then(|value| Ok((value, settle_replica(replica, now)?))) {
-                    Ok(result) => return Some(result),
+                    Ok(result) => {
+                        self.record_damage_removal();
+                        return Some(result);
+                    }
                     Err(error) => error,
                 };
             assert!(self.environment.options.disk_faults > 0, "device {} failed: {error}", self.index);
@@ -279,6 +285,7 @@ impl<'a> Host<'a> {
             if is_full {
                 self.record_drop(&stored);
             }
+            self.record_damage_removal();
         }
         None
     }
