@@ -22,6 +22,10 @@ use crate::{Cut, Dot, DotRange, DotSet, WriterId};
 /// The most entries of one writer whose dependencies are in memory during a walk.
 const READ_AHEAD_COUNT: u32 = 32;
 
+/// A call examines every waiting writer. So it may walk one entry for this many of them, whatever its limit, and all calls
+/// together take linear time.
+const WRITERS_PER_WALKED_ENTRY: u64 = 8;
+
 /// Extends a cut through the whole entries above it.
 ///
 /// Waiting entries stay in the log. Between calls the walker holds one missing dot per blocked writer.
@@ -42,7 +46,7 @@ struct Cursor {
 }
 
 impl Walker {
-    /// Returns `cut` extended by at most `limit` entries of `whole`.
+    /// Returns `cut` extended by at most `limit` entries of `whole`, or by a multiple of that if far more writers wait.
     pub fn walk(
         &mut self,
         store: &dyn StoreReader,
@@ -70,6 +74,8 @@ impl Walker {
             candidates.ranges().map(|range| (range.writer, create_cursor(range))).collect();
         self.missing.retain(|waiting, _| !cut.contains(*waiting));
         let mut ready: Vec<WriterId> = candidates.ranges().map(|range| range.writer).collect();
+        let scale = (ready.len() as u64 / WRITERS_PER_WALKED_ENTRY).div_ceil(limit.max(1)).max(1);
+        let (limit, max_length) = (limit * scale, max_length.saturating_mul(scale as usize));
         let (mut walked_count, mut walked_length) = (0, 0);
         while walked_count < limit
             && walked_length < max_length
@@ -149,4 +155,38 @@ pub(crate) fn close_cut(store: &dyn StoreReader, base: &Cut, seeds: &DotSet) -> 
     }
     Ok(base
         .extend(&DotSet::from_prefixes(reached.into_iter().map(|(writer, length)| Dot::new(writer, length)))))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Store;
+    use crate::{DeviceId, Entry, MemoryStore, Stamp};
+
+    #[test]
+    fn a_walk_in_steps_examines_each_waiting_writer_a_bounded_number_of_times() {
+        for writer_count in [1_000, 16_000] {
+            let dots =
+                Vec::from_iter((0..writer_count).map(|id| Dot::new(WriterId::new(DeviceId(id), 0), 1)));
+            let mut store = MemoryStore::new();
+            for (index, &dot) in dots.iter().enumerate() {
+                let (stamp, previous) =
+                    (Stamp::from_seconds(index as u64 + 1), index.saturating_sub(1)..index);
+                store.put_entries(&[Entry::new(dot, stamp, Some(&dots[previous]), [])]).unwrap();
+            }
+            let (whole, mut cut, mut walker) = (DotSet::from_iter(dots), Cut::default(), Walker::default());
+            let mut examined_count = 0;
+            while !whole.is_subset(&cut) {
+                let waiting_count = whole.difference(&cut).count_dots();
+                examined_count += waiting_count;
+                cut = walker.walk(&store, &cut, &whole, 16).unwrap();
+                let walked_count = waiting_count - whole.difference(&cut).count_dots();
+                assert!((1..=16 + waiting_count / 8).contains(&walked_count), "walked_count {walked_count}");
+            }
+            assert!(
+                examined_count < 9 * u64::from(writer_count),
+                "{examined_count} for {writer_count} writers"
+            );
+        }
+    }
 }

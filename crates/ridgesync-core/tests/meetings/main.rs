@@ -19,6 +19,7 @@ mod lexicons;
 mod links;
 mod long_steps;
 mod malformed;
+mod move_checks;
 mod names;
 mod notices;
 mod random_chains;

@@ -16,13 +16,20 @@ const TABLET: usize = 0;
 const MOVER: usize = 2;
 const TASK_COUNT: usize = 3;
 
-struct FailingStore {
+pub struct FailingStore {
     store: MemoryStore,
     /// The number of calls before the one that fails. `None` once it has failed.
     remaining_call_count: Cell<Option<usize>>,
+    /// The entries that scans have visited.
+    pub scanned_count: Cell<usize>,
 }
 
 impl FailingStore {
+    /// No call fails yet.
+    pub fn new(store: MemoryStore) -> Self {
+        Self { store, remaining_call_count: Cell::new(None), scanned_count: Cell::new(0) }
+    }
+
     fn count_call(&self) -> Result<(), StoreError> {
         let count = self.remaining_call_count.get();
         self.remaining_call_count.set(count.and_then(|count| count.checked_sub(1)));
@@ -36,7 +43,11 @@ impl StoreReader for FailingStore {
         ranges: &[DotRange],
         visit: &mut dyn FnMut(EntryRef<'_>),
     ) -> Result<(), StoreError> {
-        self.count_call().and_then(|()| self.store.scan_entries(ranges, visit))
+        self.count_call()?;
+        self.store.scan_entries(ranges, &mut |entry| {
+            self.scanned_count.update(|count| count + 1);
+            visit(entry);
+        })
     }
 
     fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
@@ -99,7 +110,7 @@ fn create_conflict() -> (Fleet, Dot) {
 fn sweep_failures(fleet: &Fleet, mut run: impl FnMut(&mut Replica<FailingStore>, usize)) {
     for call_index in 0.. {
         let store = fleet.replicas[TABLET].store().clone();
-        let store = FailingStore { store, remaining_call_count: Cell::new(None) };
+        let store = FailingStore::new(store);
         let mut tablet =
             Replica::open(ReplicaConfig::new(DeviceId(TABLET as u32), false, 100), store).unwrap();
         run(&mut tablet, call_index);
@@ -150,8 +161,7 @@ fn a_meeting_that_is_repeated_after_a_failure_has_the_same_result() {
 #[test]
 fn a_tablet_whose_flushes_fail_serves_the_name_of_its_new_board() {
     let mut fleet = Fleet::new(&["X", "X"]);
-    let store =
-        FailingStore { store: fleet.replicas[TABLET].store().clone(), remaining_call_count: Cell::new(None) };
+    let store = FailingStore::new(fleet.replicas[TABLET].store().clone());
     let mut tablet = Replica::open(ReplicaConfig::new(DeviceId(TABLET as u32), false, 100), store).unwrap();
     let board = tablet.create_board("new").unwrap();
     tablet.flush().unwrap();

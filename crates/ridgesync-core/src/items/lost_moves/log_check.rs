@@ -66,6 +66,12 @@ impl Slot {
         stamp != Stamp::ZERO && get_earlier().is_none_or(|earlier| earlier.get_undecided_stamp(board) < stamp)
     }
 
+    /// Whether this slot on `board` has the mark of a move that it leaves undecided, so that only a log can retract it.
+    pub(crate) fn has_undecided_mark(&self, board: BoardId) -> bool {
+        let moves = self.parse_lost_moves(board);
+        moves.list_marks().any(|(marked, stamp)| marked == board && stamp <= moves.undecided_through)
+    }
+
     /// The stamp up to which this slot on `board` cannot match moves with their departures, or 0.
     fn get_undecided_stamp(&self, board: BoardId) -> Stamp {
         self.parse_lost_moves(board).undecided_through
@@ -107,8 +113,7 @@ impl LoggedMoves {
         moves.last_move = moves.last_move.max(operation.is_move_to(board).then_some((stamp, entry)));
         moves.marking_maps.extend(marking_map.filter(|map| !moves.marking_maps.contains(map)));
         if operation.is_departure() {
-            let ended_move =
-                operation.facts.map(|facts| facts.ended_move).filter(|ended| *ended != Stamp::MAX);
+            let ended_move = operation.get_ended_move();
             moves.departures.push(Departure {
                 stamp,
                 entry,

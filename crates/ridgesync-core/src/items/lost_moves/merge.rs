@@ -27,6 +27,11 @@ impl SliceOperation<'_> {
         }
     }
 
+    /// The stamp of the move that this departure ends, if it names one.
+    pub fn get_ended_move(&self) -> Option<Stamp> {
+        self.facts.map(|facts| facts.ended_move).filter(|ended| *ended != Stamp::MAX)
+    }
+
     /// Whether it is a move out or a delete.
     #[inline]
     pub fn is_departure(&self) -> bool {

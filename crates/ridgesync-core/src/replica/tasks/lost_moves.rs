@@ -1,15 +1,17 @@
 //! Checks the moves of releases before 0.6 against the log: all of them after an upgrade, and later those that a slot has left
 //! undecided. Only a device with the whole causal past of its boards does so.
 
+use std::collections::BTreeSet;
+
 use super::repair::ImmediateRepair;
 use super::restoration::is_log_complete;
 use super::restoration::lost_versions::exclude_released_lost_versions;
 use crate::causality::Ancestry;
-use crate::items::{LoggedMoves, collect_slices, parse_slice};
+use crate::items::{Birth, LoggedMoves, SliceOperation, collect_slices, parse_slice};
 use crate::replica::staging::Staging;
 use crate::state::{Defect, MoveCheckScope, RepairEvent, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, DotSet, Time};
+use crate::{BoardId, Dot, DotRange, DotSet, EntryRef, Time};
 
 /// One step reads this many entries, so that sessions do not wait for a long log.
 const MAX_SCANNED_COUNT: u32 = 1 << 17;
@@ -26,6 +28,8 @@ pub struct MoveCheck {
     pass: Option<MovePass>,
     /// The monotonic time before which no step reads a long log for undecided tasks.
     next_step_ms: Option<u64>,
+    /// The visible cut at the last call of [`MoveCheck::needs_log`].
+    examined_cut: Option<DotSet>,
 }
 
 /// One pass over the log.
@@ -40,7 +44,36 @@ struct MovePass {
 }
 
 impl MoveCheck {
-    /// Call it when a slot has become unable to match a move with its departure.
+    /// Whether only the log can decide the moves of `tasks`, whose slots have become undecided since the last call.
+    ///
+    /// That also happens when a departure names a move whose key a repair has settled, which is common. It ends every move
+    /// up to that one, so no search could find a lost one. It reads only the entries that have become visible since.
+    pub fn needs_log(
+        &mut self,
+        staging: &Staging<impl Store>,
+        tasks: &BTreeSet<(Vec<u8>, Birth)>,
+    ) -> Result<bool, StoreError> {
+        let visible = staging.state.visible();
+        let examined = self.examined_cut.replace(visible.to_dots());
+        if tasks.is_empty() {
+            return Ok(false);
+        }
+        let added = visible.difference(examined.as_ref().unwrap_or(staging.flushed().visible()));
+        if !staging.state.role().is_archive() || added.count_dots() > MAX_SCANNED_COUNT.into() {
+            return Ok(true);
+        }
+        let (mut unexplained, mut has_unnamed_departure) = (tasks.clone(), false);
+        scan_operations(staging, &Vec::from_iter(added.ranges()), |_, _, operation| {
+            let task = operation.is_departure().then(|| (operation.item.to_vec(), operation.birth));
+            if let Some(task) = task.filter(|task| tasks.contains(task)) {
+                has_unnamed_departure |= operation.get_ended_move().is_none();
+                unexplained.remove(&task);
+            }
+        })?;
+        Ok(has_unnamed_departure || !unexplained.is_empty())
+    }
+
+    /// Call it when only the log can match a slot's move with its departure.
     pub fn schedule(&mut self, staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
         self.pass.iter_mut().for_each(|check| check.is_outdated = true);
         match staging.state.repairs().move_check_scope() {
@@ -105,8 +138,7 @@ impl MoveCheck {
         staging.record(RepairEvent::MoveCheckScheduled(next_scope)).map(|()| true)
     }
 
-    /// Two concurrent moves of a task can leave it undecided, so a large fleet always has a pass. Were each delivery to continue
-    /// it, every upload would wait for a step.
+    /// Were each delivery to continue a pass over a long log, every upload would wait for a step.
     fn take_due_step(&mut self, state: &State, now: Time) -> bool {
         if state.visible().count_dots() <= MAX_SCANNED_COUNT.into() {
             return true;
@@ -120,18 +152,29 @@ impl MoveCheck {
 
 /// Adds some of the visible entries that it lacks to `check`. Returns whether it has them all.
 fn scan_moves(staging: &Staging<impl Store>, check: &mut MovePass) -> Result<bool, StoreError> {
-    let (exclusion, unscanned) =
-        (staging.state.get_exclusion(), staging.state.visible().difference(&check.scanned));
+    let unscanned = staging.state.visible().difference(&check.scanned);
     let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
-    staging.store.scan_entries(&ranges, &mut |entry| {
-        for (board, slice) in entry.slices() {
-            for operation in parse_slice(&exclusion.filter_slice(entry, board, slice)) {
-                check.moves.record_operation((entry.stamp, entry.dot), board, &operation);
-            }
-        }
+    scan_operations(staging, &ranges, |entry, board, operation| {
+        check.moves.record_operation((entry.stamp, entry.dot), board, operation);
     })?;
     check.scanned.insert_all(&ranges.into_iter().collect());
     Ok(unscanned.is_subset(&check.scanned))
+}
+
+/// Visits the operations of the entries `ranges`, without those that the state excludes.
+fn scan_operations(
+    staging: &Staging<impl Store>,
+    ranges: &[DotRange],
+    mut visit: impl FnMut(EntryRef<'_>, BoardId, &SliceOperation<'_>),
+) -> Result<(), StoreError> {
+    let exclusion = staging.state.get_exclusion();
+    staging.store.scan_entries(ranges, &mut |entry| {
+        for (board, slice) in entry.slices() {
+            for operation in parse_slice(&exclusion.filter_slice(entry, board, slice)) {
+                visit(entry, board, &operation);
+            }
+        }
+    })
 }
 
 fn append_corrections(

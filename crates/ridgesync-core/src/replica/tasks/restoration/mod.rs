@@ -73,6 +73,7 @@ struct SlotFinding {
     needs_log: bool,
     is_orphan: bool,
     has_undecided_move: bool,
+    has_undecided_mark: bool,
 }
 
 /// One pass over the log.
@@ -184,18 +185,20 @@ impl SlotRestoration {
     ) -> Result<bool, StoreError> {
         let boards = staging.state.boards().clone();
         let earlier = std::mem::replace(&mut self.examined_boards, boards.clone());
-        let (state, mut orphans, mut has_undecided_move) = (&staging.state, Vec::new(), false);
+        let (state, mut orphans, mut has_undecided_mark) = (&staging.state, Vec::new(), false);
+        let mut undecided_tasks = BTreeSet::new();
         let findings = filter_map_changed_slots(&boards, &earlier, |board, slot| {
             let finding = examine_slot(state, &earlier, (board, slot));
             (finding != SlotFinding::default())
                 .then(|| (finding, slot.is_located(), (slot.id_bytes().to_vec(), slot.key().birth, board)))
         });
         for (finding, is_located, slot_key) in findings {
-            has_undecided_move |= finding.has_undecided_move;
+            has_undecided_mark |= finding.has_undecided_mark;
+            undecided_tasks.extend(finding.has_undecided_move.then(|| (slot_key.0.clone(), slot_key.1)));
             orphans.extend(finding.is_orphan.then(|| (!is_located, slot_key.clone())));
             self.queued.extend(finding.needs_log.then_some(slot_key));
         }
-        if has_undecided_move {
+        if move_check.needs_log(staging, &undecided_tasks)? || has_undecided_mark {
             move_check.schedule(staging)?;
         }
         let is_behind = staging.state.lacks_archived_entries();
@@ -369,6 +372,7 @@ fn examine_slot(state: &State, earlier: &BoardMap, (board, slot): (BoardId, &Slo
         is_orphan: (is_archive || (has_write_offs && can_identify_orphan(boards, slot)))
             && is_orphan(boards, (board, slot), has_write_offs),
         has_undecided_move: !earlier.is_empty() && slot.has_new_undecided_move(board, get_earlier_slot),
+        has_undecided_mark: !earlier.is_empty() && slot.has_undecided_mark(board),
     }
 }
 
