@@ -209,3 +209,43 @@ fn create_catch_up(receiver_boards: BoardMap, sender_boards: BoardMap, sent: Vec
     };
     CatchUp { context, receiver_boards, sender_boards, sent, unsent: Vec::new() }
 }
+
+/// One entry for each of `lists`, by different authors.
+fn build_dependent_entries(lists: impl Iterator<Item = Vec<Dot>>) -> CatchUp {
+    let build_entry = |(index, dependencies): (u32, Vec<Dot>)| {
+        let dot = Dot::new(WriterId::new(DeviceId(index), 1), 2);
+        Entry::new(dot, Stamp::from_seconds(1_000 + u64::from(index)), Some(&dependencies), [])
+    };
+    CatchUp { sent: (0..).zip(lists).map(build_entry).collect(), ..CatchUp::default() }
+}
+
+#[test]
+fn entries_after_many_concurrent_ones_share_their_dependencies() {
+    let list_others = |author| {
+        let others = (0..400).filter(|device| *device != author);
+        others.map(|device| Dot::new(WriterId::new(DeviceId(device), 1), 1)).collect()
+    };
+    let catch_up = build_dependent_entries((0..400).map(list_others));
+    catch_up.assert_round_trip(false, 1024);
+    let length: usize = catch_up.encode_frames(false, 1024).iter().map(Vec::len).sum();
+    assert!(length < 400 * 12, "400 entries take {length} B");
+}
+
+#[test]
+fn overlapping_lists_of_dependencies_round_trip() {
+    for seed in 0..get_case_count(150) {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let draw_list = |_| {
+            let (device_count, share) = (rng.random_range(0..30), *[0.5, 0.9, 1.0].choose(&mut rng).unwrap());
+            let mut dots = Vec::from_iter((100..100 + device_count).map(|device| {
+                Dot::new(WriterId::new(DeviceId(device), 1), 1 + u32::from(rng.random_bool(0.1)))
+            }));
+            dots.retain(|_| rng.random_bool(share));
+            if rng.random_bool(0.1) {
+                dots.shuffle(&mut rng);
+            }
+            dots
+        };
+        build_dependent_entries((0..40).map(draw_list)).assert_round_trip(false, 100);
+    }
+}
