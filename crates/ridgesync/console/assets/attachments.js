@@ -13,6 +13,11 @@ import { loadStatus } from "./status.js";
 
 const MAX_SIZE = 100 * 2 ** 20;
 
+/** Whether `field` has the form that `openAttachForm` and the command line choose. @param {string} field */
+export function isAttachmentField(field) {
+  return /^attachment-[0-9a-f]{8}-\d+$/.test(field);
+}
+
 /** @param {string} field @param {BlobReference} reference */
 export function createAttachmentButton(field, reference) {
   const name = reference.name ?? field;

@@ -1,7 +1,7 @@
 // Forms that create, edit and delete items.
 
 import { generateId, getJson, hasErrorCode, isStaleWrite, listFields, locateItem, requestJson } from "./api.js";
-import { openAttachForm } from "./attachments.js";
+import { isAttachmentField, openAttachForm } from "./attachments.js";
 import { createIntegerField, createNameField, createPair, createValueEditor } from "./controls.js";
 import { loadBoardNames } from "./directory.js";
 import { createButton, createElement, createParagraph, createToolbar } from "./dom.js";
@@ -25,7 +25,9 @@ export function openCreateForm(board, kind, onCreated) {
   const count = createIntegerField("Count", 0, 0);
   const editors = new FieldEditors(board, kind === "task" ? [] : ["count"], ["title"]);
   const offeredFields = createLoadingElement(async () => {
-    const fields = (await listFields(board, kind)).filter(({ name, is_counter }) => !is_counter && name !== "title");
+    const fields = (await listFields(board, kind)).filter(
+      ({ name, is_counter }) => !is_counter && name !== "title" && !isAttachmentField(name),
+    );
     for (const field of fields.slice(0, MAX_OFFERED_FIELD_COUNT))
       editors.addEditor(field.name, selectTypeSample(field) ?? "");
     return [];

@@ -42,6 +42,10 @@ test("puts the names of attached files in values, and none in a field name", asy
     Object.values(attachments).map(({ name }) => name),
     names,
   );
+  await medic.commit({ op: "set", board, item: "p1", fields: { ward: "B" } });
+  await tapButton(page, "New task");
+  await page.getByLabel("ward", { exact: true }).waitFor();
+  assert.equal(await page.getByLabel(prefix).count(), 0);
   assertClean();
 });
 

@@ -340,7 +340,8 @@ impl Node {
         let limits = ridgesync_core::items::limits::SizeLimits::new(allow_oversized);
         let access = self.0.access.clone();
         let write = self.writer().write_once(None, move |context| {
-            let creates = WriteGuard::new(&access, context.replica, None)?.seal_operations(&creates)?;
+            let creates = WriteGuard::for_transaction(&access, context.replica, None, (&creates, &[]))?
+                .seal_operations(&creates)?;
             context.replica.commit_import_with_limits(&creates, limits, context.now)
         });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))

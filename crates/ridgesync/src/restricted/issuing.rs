@@ -60,7 +60,7 @@ pub fn grant_access(
         list_latest_keys(&state).into_iter().try_for_each(|key_id| {
             let lacks_key = |device: &DeviceId| !state.has_key_grant(*device, key_id);
             file.add_grants(
-                group,
+                (group, &state),
                 key_id,
                 false,
                 BTreeSet::from_iter(devices.iter().copied().filter(lacks_key)),
@@ -194,12 +194,12 @@ impl StatementFile {
                 renewal_count: kept.len(),
             });
         }
-        self.add_grants(group, key_id, true, kept)
+        self.add_grants((group, state), key_id, true, kept)
     }
 
     fn add_grants(
         &mut self,
-        group: &str,
+        (group, state): (&str, &GroupState),
         key_id: KeyId,
         is_renewal: bool,
         devices: impl IntoIterator<Item = DeviceId>,
@@ -214,6 +214,8 @@ impl StatementFile {
             );
             let public_key =
                 record.and_then(|record| hex::decode(record.public_key.as_ref()?).ok()?.try_into().ok());
+            // A restored register can lack a member, which must not prevent a rotation.
+            let public_key = public_key.or_else(|| state.get_public_key(device));
             let wrapped = public_key.and_then(|public_key| Some((key.wrap_for(public_key, group, key_id)?, public_key))).ok_or_else(|| {
                 Error::InvalidArgument(format!(
                     "the register lacks the key of device {}, since a delegate or an earlier release has enrolled it; run \

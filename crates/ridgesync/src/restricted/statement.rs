@@ -136,6 +136,11 @@ impl GroupState {
         self.grants.get(&device).is_some_and(|grants| grants.contains_key(&id))
     }
 
+    /// The key for which the authority has signed a grant of `device`.
+    pub fn get_public_key(&self, device: DeviceId) -> Option<PublicKey> {
+        self.public_keys.get(&device).copied()
+    }
+
     pub fn has_rotation(&self, id: KeyId) -> bool {
         self.rotations.contains_key(&id)
     }
