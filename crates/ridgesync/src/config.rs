@@ -41,6 +41,9 @@ pub struct NodeConfig {
     /// From this many transactions on, a catch-up may arrive as a state transfer: in fewer bytes, but
     /// as a change that replaces boards and lists no transaction ids. `None` downloads each transaction.
     pub min_coalesced_count: Option<u32>,
+    /// Experimental: see [`Tuning::uses_epochs`](ridgesync_core::Tuning::uses_epochs).
+    #[doc(hidden)]
+    pub uses_epochs: bool,
     /// Seconds added to the wall clock.
     pub clock_offset_s: i64,
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
@@ -66,6 +69,7 @@ impl NodeConfig {
             uplink_quota_bytes: None,
             retention_s: replica_defaults.retention_s,
             min_coalesced_count: replica_defaults.min_coalesced_count,
+            uses_epochs: replica_defaults.tuning.uses_epochs,
             clock_offset_s: 0,
             silence_timeout: Duration::from_secs(110),
         }

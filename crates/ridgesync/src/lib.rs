@@ -12,6 +12,7 @@ mod changes;
 mod clock;
 mod config;
 pub mod conflicts;
+pub mod epochs;
 mod error;
 mod files;
 pub mod history;

@@ -62,6 +62,10 @@ pub struct NodeStatus {
     pub attachment_field_prefix: String,
     /// What uses the disk.
     pub disk: DiskUsage,
+    /// Present on an archive with [`NodeConfig::uses_epochs`](crate::NodeConfig::uses_epochs).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(ignore, value_type = Option<Object>)]
+    pub epochs: Option<crate::epochs::EpochStatus>,
     /// Counts since the node started.
     pub totals: Totals,
 }

@@ -56,6 +56,9 @@ pub struct NodeArguments {
     /// Download each transaction of a large catch-up, so that the change stream lists its id; costs bytes
     #[arg(long, env = "RIDGESYNC_NO_COALESCING", value_parser = FalseyValueParser::new())]
     no_coalescing: bool,
+    /// Experimental: seal epochs on an archive, and catch up by their deltas on a tablet
+    #[arg(long, hide = true, env = "RIDGESYNC_EPOCHS", value_parser = FalseyValueParser::new())]
+    epochs: bool,
     /// What this device keeps for other devices' boards, in bytes or as in 64MiB [default: 2GiB]
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
     relay_budget: Option<bytesize::ByteSize>,
@@ -113,6 +116,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     config.attachment_budget_bytes = arguments.attachment_budget.map(|size| size.as_u64());
     config.uplink_quota_bytes = arguments.uplink_quota.map(|size| size.as_u64());
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
+    config.uses_epochs |= arguments.epochs;
     config.clock_offset_s = arguments.clock_offset_s;
 
     #[cfg(all(target_os = "linux", target_env = "gnu"))]

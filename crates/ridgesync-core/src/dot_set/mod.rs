@@ -231,6 +231,11 @@ impl DotSet {
         Self::from_parts(table, left.spans.difference(&right.spans), left.plain.difference(&right.plain))
     }
 
+    /// The dots that are in exactly one of both sets.
+    pub fn symmetric_difference(&self, other: &Self) -> Self {
+        self.difference(other).union(&other.difference(self))
+    }
+
     /// The ranges for which `predicate` holds. It visits each range.
     pub fn filter_ranges(&self, predicate: impl FnMut(&DotRange) -> bool) -> Self {
         if self.spans.is_empty() {

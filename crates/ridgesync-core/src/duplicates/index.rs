@@ -294,6 +294,13 @@ impl CopyIndex {
             )
     }
 
+    /// Whether `board` has a version that only its stamp distinguishes from one that the copies `dots` write.
+    pub fn has_version_without_dot(&self, dots: &DotSet, board: (BoardId, &BoardState)) -> bool {
+        self.has_written_slot(dots, board, |slot, stamp| {
+            slot.parse().list_versions().any(|version| version >= stamp && version.dot().is_none())
+        })
+    }
+
     /// Whether `predicate` holds for any of `slots` whose item one of `dots` writes, and the stamp of that write.
     pub fn has_written_slot(
         &self,

@@ -11,6 +11,7 @@ use super::attachments::{Allowance, AttachmentExchange, settle_unread};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
+use super::epochs::EpochExchange;
 use super::fallback::FallbackExchange;
 use super::fetch::{CrewRole, Fetch};
 use super::lexicons::LexiconExchange;
@@ -47,6 +48,7 @@ pub(super) struct Components {
     notices: NoticeExchange,
     lexicons: LexiconExchange,
     fallback: FallbackExchange,
+    epochs: EpochExchange,
     pub crew: CrewRole,
     pub fetch: Fetch,
     /// The requests that wait for the leading part of an upload, and the view from which they were made.
@@ -96,6 +98,7 @@ impl Components {
             notices,
             lexicons,
             fallback: FallbackExchange::default(),
+            epochs: EpochExchange::default(),
             crew: CrewRole::default(),
             fetch: Fetch::default(),
             unsent_requests: None,
@@ -163,6 +166,7 @@ impl Components {
                 None => settle_unread(&message, &mut self.unread_statement_count, channel),
             },
             Message::Fallback(message) => self.fallback.receive_message(message, inputs, channel)?,
+            Message::Epochs(message) => self.epochs.handle_message(message, inputs, channel)?,
             Message::Lexicon(message) => self.lexicons.receive_message(message, inputs, channel)?,
             Message::Notices(notices) => self.notices.receive_notices(notices, channel),
             Message::NoticeChunk(chunk) => {
@@ -387,6 +391,7 @@ impl Components {
         {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
+        self.epochs.poll_transmit(inputs, channel);
         self.fallback.poll_statements(&self.crew, inputs, channel);
         self.alerts.poll_own_scope(self.opening.has_sets, inputs, channel);
         if self.opening.has_sets {
@@ -418,6 +423,13 @@ impl Components {
             return Err(StoreError::Full.into());
         }
         Ok(())
+    }
+
+    /// Seals the due epochs of an archive whose host leaves that to the sessions.
+    pub fn run_sealer(&mut self, &Inputs { view, store, now, hub, .. }: &Inputs<'_>) {
+        if let Some(deadline_ms) = hub.run_sealer((view, store, now), &mut self.channel.deliveries) {
+            self.channel.wait_until(deadline_ms, now);
+        }
     }
 
     /// Returns whether the meeting may end.

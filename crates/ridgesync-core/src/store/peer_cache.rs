@@ -54,6 +54,8 @@ pub(crate) enum CacheKey {
     BoundsBucket(u8),
     /// The progress of that download.
     BoundsDownload,
+    /// On an archive, the record of the epoch with this number.
+    EpochRecord(u64),
 }
 
 impl CacheKey {
@@ -98,6 +100,7 @@ impl CacheKey {
             Self::LeftAlertBoards => vec![20],
             Self::BoundsBucket(index) => serialize(&(21_u8, index)),
             Self::BoundsDownload => vec![22],
+            Self::EpochRecord(number) => serialize(&(50_u8, number)),
         }
     }
 

@@ -281,6 +281,20 @@ define_durations! {
     }
 }
 
+define_durations! {
+    /// When an archive writes epochs.
+    EpochDurations {
+        /// The least time between two epochs, unless one request waits alone.
+        min_interval_ms = 1_000, 50..=2_000;
+        /// An epoch follows after this long, also if no request waits.
+        idle_interval_s = 900, 5..=3_600;
+        /// An archive waits this long for the epoch of another, and then writes its own.
+        leader_timeout_ms = 5_000, 200..=8_000;
+        /// The sealer pauses this long after a failed read.
+        retry_interval_ms = 5_000, 500..=10_000;
+    }
+}
+
 /// The default, either end of `range`, or any value in it. The draw depends on `name`, so a new duration changes no other.
 fn draw_duration(name: &str, default: u64, range: RangeInclusive<u64>, seed: u64) -> u64 {
     debug_assert!(range.contains(&default), "the default {default} of {name} is outside {range:?}");

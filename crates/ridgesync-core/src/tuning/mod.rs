@@ -3,8 +3,8 @@
 mod durations;
 
 pub use self::durations::{
-    AlertDurations, AnnounceDurations, FetchDurations, LinkDurations, MeetingDurations, ReplicaDurations,
-    ServeDurations, TurnDurations,
+    AlertDurations, AnnounceDurations, EpochDurations, FetchDurations, LinkDurations, MeetingDurations,
+    ReplicaDurations, ServeDurations, TurnDurations,
 };
 use crate::codec::TrainingLimits;
 
@@ -57,6 +57,14 @@ pub struct Tuning {
     pub max_alert_count: usize,
     /// A blocked tablet asks for a bundle after this many rounds without progress.
     pub max_stalled_round_count: u8,
+    /// Whether archives seal epochs, and tablets catch up by their deltas. That takes an archive a tenth of the CPU time of a state
+    /// transfer. It is off until deltas have beaten transfers at full size and have withstood an independent test on real nodes
+    /// (journal/decisions/epochs.md). Until then, turn it on only to test or to measure, and on all devices.
+    pub uses_epochs: bool,
+    /// The sealer holds the slices of about this many entries at a time. It scans the entries of a longer epoch repeatedly.
+    pub max_sealed_batch_count: u64,
+    /// Above this much memory for the replaced versions of slots, the oldest epochs expire before the end of the retention period.
+    pub max_version_bytes: u64,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,
     /// The timers of a session as a whole.
@@ -73,6 +81,8 @@ pub struct Tuning {
     pub alerts: AlertDurations,
     /// The delays and lifetimes of the replica's tasks.
     pub replica: ReplicaDurations,
+    /// When an archive writes epochs.
+    pub epochs: EpochDurations,
 }
 
 impl Default for Tuning {
@@ -98,6 +108,9 @@ impl Default for Tuning {
             lexicon: TrainingLimits::default(),
             max_alert_count: 4_096,
             max_stalled_round_count: 3,
+            uses_epochs: false,
+            max_sealed_batch_count: 500_000,
+            max_version_bytes: 768 << 20,
             link: LinkDurations::DEFAULT,
             meeting: MeetingDurations::DEFAULT,
             turns: TurnDurations::DEFAULT,
@@ -106,6 +119,7 @@ impl Default for Tuning {
             announce: AnnounceDurations::DEFAULT,
             alerts: AlertDurations::DEFAULT,
             replica: ReplicaDurations::DEFAULT,
+            epochs: EpochDurations::DEFAULT,
         }
     }
 }
@@ -136,6 +150,8 @@ impl Tuning {
             min_lexicon_session_bytes: choose(31, [default.min_lexicon_session_bytes as usize, 0, 512])
                 as u64,
             max_stalled_round_count: choose(25, [0, default.max_stalled_round_count.into(), 1]) as u8,
+            max_sealed_batch_count: choose(28, [4, default.max_sealed_batch_count as usize, 32]) as u64,
+            max_version_bytes: choose(29, [512, default.max_version_bytes as usize, 8_192]) as u64,
             lexicon: TrainingLimits {
                 min_token_count: 0,
                 part_word_count: choose(30, [16, default.lexicon.part_word_count, 128]),
@@ -161,6 +177,7 @@ impl Tuning {
             announce: self.announce.draw_durations(seed),
             alerts: self.alerts.draw_durations(seed),
             replica: self.replica.draw_durations(seed),
+            epochs: self.epochs.draw_durations(seed),
             ..self
         }
     }

@@ -9,6 +9,7 @@ use ridgesync_core::items::Operation;
 use ridgesync_core::{BoardId, BoardStatus, DeviceId, Dot, Hub, MemoryStore, Replica, ReplicaConfig, Tuning};
 use serde_json::json;
 
+use crate::epochs::uses_epochs;
 use crate::heads::CausalGraph;
 use crate::network::{Device, METERED_ROUND_TRIP_MS, Network};
 use crate::oracle::{Oracle, Transactions, read_witnesses};
@@ -43,14 +44,15 @@ pub fn run_execution(seed: u64) {
 impl Execution {
     pub fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
+        let archive_counts = if uses_epochs() { [1, 2, 2, 3, 3] } else { [0, 1, 1, 1, 2] };
         let (tablet_count, archive_count) =
-            (random.random_range(3..7), *[0, 1, 1, 1, 2].choose(&mut random).unwrap());
+            (random.random_range(3..7), *archive_counts.choose(&mut random).unwrap());
         let create_device = |index: u32| {
             let mut config = ReplicaConfig::new(DeviceId(index), index >= tablet_count, random.random());
             config.relay_budget_bytes = *[0, 2_000, 30_000, 1 << 30, 1 << 30].choose(&mut random).unwrap();
             config.retention_s = *[600, 86_400, 7 * 86_400].choose(&mut random).unwrap();
             config.min_coalesced_count = *[None, Some(1), Some(4)].choose(&mut random).unwrap();
-            config.tuning = Tuning::from_seed(seed);
+            config.tuning = Tuning { uses_epochs: uses_epochs(), ..Tuning::from_seed(seed) };
             let replica = Replica::open(config, MemoryStore::new()).unwrap();
             Device { config, replica, hub: Hub::default(), observed: Transactions::new(), clock_offset_s: 0 }
         };
@@ -63,6 +65,7 @@ impl Execution {
             graph: CausalGraph::default(),
             elapsed_ms: 0,
             flushed_views: None,
+            epochs: Default::default(),
         };
         let mut execution = Self {
             random,

@@ -5,6 +5,7 @@ mod bundles;
 mod clocks;
 mod combined;
 mod crews;
+mod epochs;
 mod execution;
 mod heads;
 mod network;
@@ -63,4 +64,19 @@ fn random_executions_with_bundles_and_write_offs_converge() {
 #[test]
 fn random_executions_with_bundles_and_combined_triggers_keep_every_promise() {
     run_seeds(combined::run_execution_with_bundles);
+}
+
+#[test]
+fn archives_agree_on_epochs_that_equal_their_entries() {
+    run_seeds(|seed| epochs::run_with_epochs(epochs::run_execution, seed));
+}
+
+#[test]
+fn random_executions_with_epochs_and_write_offs_converge() {
+    run_seeds(|seed| epochs::run_with_epochs(write_offs::run_execution, seed));
+}
+
+#[test]
+fn random_executions_with_epochs_and_combined_triggers_keep_every_promise() {
+    run_seeds(|seed| epochs::run_with_epochs(combined::run_execution, seed));
 }

@@ -33,6 +33,7 @@ pub struct Network {
     pub connections: Vec<Connection>,
     pub oracle: Oracle,
     pub graph: CausalGraph,
+    pub epochs: crate::epochs::EpochOracle,
     pub elapsed_ms: u64,
     /// If set, it collects each flushed view with its device, for another oracle than `oracle`.
     pub flushed_views: Option<Vec<(usize, View)>>,
@@ -182,6 +183,7 @@ impl Network {
         let session = &mut self.connections[index].sessions[side];
         let result = call(session, &Context { view: &replica.view(), store: replica.store(), now });
         let deliveries = session.take_deliveries();
+        self.check_epochs(device);
         if !deliveries.is_empty() {
             self.ingest_and_advance(device, deliveries);
         }

@@ -68,6 +68,7 @@ pub fn run_benchmark(
             temporary_directory.path(),
             arguments.unshaped,
             !arguments.no_relay,
+            arguments.period.uses_epochs,
         )?;
         let measure_shift_change = |options: &ShiftChangeOptions| {
             let names = workload.select_returning_tablets(arguments)?;

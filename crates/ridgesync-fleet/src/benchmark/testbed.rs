@@ -34,6 +34,8 @@ pub(super) struct Testbed {
     is_unshaped: bool,
     /// The `relay` parameter of the measured meetings.
     pub relay: bool,
+    /// Whether the prepared devices start with `--epochs`.
+    uses_epochs: bool,
 }
 
 /// A running node.
@@ -82,11 +84,12 @@ impl Testbed {
         temporary_directory: &Path,
         is_unshaped: bool,
         relay: bool,
+        uses_epochs: bool,
     ) -> Result<Self> {
         let work_directory =
             TempDir::new_in(temporary_directory).context("cannot create a work directory")?;
         let (executable, prepared_directory) = (executable.into(), prepared_directory.into());
-        Ok(Self { executable, prepared_directory, work_directory, is_unshaped, relay })
+        Ok(Self { executable, prepared_directory, work_directory, is_unshaped, relay, uses_epochs })
     }
 
     /// A directory for scratch files, on the disk of the data directories.
@@ -143,7 +146,9 @@ impl Testbed {
 
     /// The command that starts a new copy of the prepared data directory `name`.
     pub fn create_command(&self, name: &str) -> Result<NodeCommand> {
-        Ok(NodeCommand::new(&self.executable, self.copy_data_directory(name)?))
+        let mut command = NodeCommand::new(&self.executable, self.copy_data_directory(name)?);
+        command.arguments.extend(self.uses_epochs.then(|| "--epochs".into()));
+        Ok(command)
     }
 
     /// Lets `tablet` meet `peer` over the satellite link with `link_index`.
@@ -200,7 +205,7 @@ impl Device {
         Ok(Self { process, client, start_duration })
     }
 
-    /// Like [`Device::start`], and fails unless the node has opened the boards that were prepared.
+    /// Like [`Device::start`], and fails unless the node has opened the boards that were prepared. It waits for an archive's epochs.
     pub fn start_prepared(command: &NodeCommand) -> Result<Self> {
         let device = Self::start(command)?;
         let (name, status) = (device.get_name(), device.client.get_status()?.replica);
@@ -209,6 +214,11 @@ impl Device {
             "data directory {name:?} did not open with its boards; the node's log ends with:\n{}",
             device.process.read_log_tail()
         );
+        if command.arguments.iter().any(|argument| argument == "--epochs") {
+            wait_until(POLL_INTERVAL, || {
+                Ok(device.client.get_status()?.epochs.is_none_or(|epochs| epochs.is_ready))
+            })?;
+        }
         Ok(device)
     }
 

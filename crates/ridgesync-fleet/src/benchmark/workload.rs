@@ -29,6 +29,9 @@ pub(super) struct Workload {
     /// The `--crew-size` by which `load_tablets` were chosen.
     #[serde(default)]
     load_crew_size: usize,
+    /// Whether the archives were prepared with `--epochs`.
+    #[serde(default)]
+    has_epochs: bool,
 }
 
 impl Workload {
@@ -59,11 +62,17 @@ impl Workload {
                 "--prepared-dir {} was prepared for other measurements",
                 directory.display()
             );
+            ensure!(
+                workload.has_epochs || !arguments.period.uses_epochs,
+                "--prepared-dir {} was prepared without --epochs",
+                directory.display()
+            );
             return Ok(workload);
         }
         let mut scenario = arguments.load_scenario()?;
         eprintln!("Preparing {scenario}");
         let mut workload = Self { tablets: arguments.select_tablets(&scenario)?, ..Self::default() };
+        workload.has_epochs = arguments.period.uses_epochs;
         let tablets = list_tablets(&scenario)?;
         if needs_load {
             workload.load_crew_size = arguments.shift_change.crew_size.into();
@@ -152,6 +161,7 @@ fn run_prepare_command(
         earlier_restart_count,
         copy_count,
         is_first_contact,
+        uses_epochs,
     } = period;
     ensure!(
         participants.load_tablets.is_empty() || (running_days == 0 && !participants.has_gateway),
@@ -172,6 +182,7 @@ fn run_prepare_command(
     );
     let flags = [
         ("--first-contact", is_first_contact),
+        ("--epochs", uses_epochs),
         ("--gateway", participants.has_gateway),
         ("--second-archive", participants.has_second_archive),
     ];

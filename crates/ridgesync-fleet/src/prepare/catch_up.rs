@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use ridgesync::DiskStore;
 use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::store::Store;
-use ridgesync_core::{DeviceId, Entry, MemoryStore, Replica, ReplicaConfig, ReplicaError, Time, View};
+use ridgesync_core::{DeviceId, Entry, Hub, MemoryStore, Replica, ReplicaConfig, ReplicaError, Time, View};
 
 use super::connected::ConnectedFleet;
 use super::devices::{close_replica, enroll_devices, ingest_entries};
@@ -116,6 +116,9 @@ pub struct CatchUpPeriod {
     /// The tablets become current at --from-hour through another tablet, and so have never met the archive.
     #[arg(long = "first-contact", conflicts_with = "running_days")]
     pub is_first_contact: bool,
+    /// Give the archives an epoch at each cut of the tablets. In `benchmark`, also let the nodes use epochs.
+    #[arg(long = "epochs")]
+    pub uses_epochs: bool,
 }
 
 impl CatchUpPeriod {
@@ -213,11 +216,15 @@ pub fn prepare_catch_up(
     report_progress(format!("Created {} boards", scenario.boards.len()));
 
     let running_s = from_s - f64::from(period.running_days) * 24.0 * HOUR_S;
-    let commit_until = |peers: &mut Peers, end_s| {
+    let mut sealers = Vec::from_iter(archives.iter().map(|_| Hub::default().create_sealer(|| ())));
+    let mut commit_until = |peers: &mut Peers, end_s| {
         let (entries, refused_count) = committed.recv().context("the thread that commits has ended")?;
         let count = entries.len();
-        peers.archives.par_iter_mut().try_for_each(|archive| {
+        peers.archives.par_iter_mut().zip(&mut sealers).try_for_each(|(archive, sealer)| {
             ingest_entries(archive, entries.clone(), initial.convert_time(end_s))?;
+            if period.uses_epochs {
+                ridgesync::epochs::seal_archived_cut(archive, sealer, initial.convert_time(end_s))?;
+            }
             match end_s < running_s - MAINTENANCE_LEAD_S {
                 true => Ok(()),
                 false => maintain_replica(archive, initial.convert_time(end_s)),

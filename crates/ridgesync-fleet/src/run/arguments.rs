@@ -28,6 +28,9 @@ pub struct RunArguments {
     /// The most sessions that an archive, gateway or courier runs at once in compressed time.
     #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     pub archive_sessions: u16,
+    /// Let archives seal epochs, and tablets catch up by their deltas.
+    #[arg(long = "epochs")]
+    pub uses_epochs: bool,
     /// Keep the data directories and logs here [default: a temporary directory, which is removed].
     #[arg(long = "work-dir", value_name = "DIR")]
     pub work_directory: Option<PathBuf>,

@@ -127,6 +127,7 @@ impl<'a> Device<'a> {
         command.arguments.push(format!("--clock-offset-s={clock_offset_s}"));
         let relay_budget_bytes = fleet.scenario.devices[self.index].relay_budget_bytes;
         command.arguments.extend(relay_budget_bytes.map(|bytes| format!("--relay-budget={bytes}")));
+        command.arguments.extend(fleet.arguments.uses_epochs.then(|| "--epochs".into()));
         let process = command.start()?;
         let client = Client::from_data_directory(&command.data_directory)?.with_timeout(command.timeout);
         let mut observer = Observer::new(fleet, client)?;

@@ -39,6 +39,9 @@ pub struct CampaignArguments {
     /// Let each seed also choose the engine's timeouts, intervals and delays.
     #[arg(long)]
     pub random_durations: bool,
+    /// Let archives seal epochs, and tablets catch up by their deltas.
+    #[arg(long = "epochs")]
+    pub uses_epochs: bool,
     /// Let a restored device repeat this many of its latest requests.
     #[arg(long = "retries", value_name = "COUNT", default_value_t = 0)]
     pub retry_count: usize,
@@ -73,11 +76,13 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
                 true => report.ensure_no_late_delivery().map(|()| counts),
                 false => Ok(counts),
             };
-            let CampaignArguments { retry_count, alert_interval, random_durations, .. } = *arguments;
+            let CampaignArguments { retry_count, alert_interval, random_durations, uses_epochs, .. } =
+                *arguments;
             let options = SimulationOptions {
                 retry_count,
                 alert_interval,
                 random_durations,
+                uses_epochs,
                 ..draw_options(seed, kind)
             };
             match check_options(kind, &options).and_then(check_deadlines) {
@@ -86,9 +91,10 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
                 }
                 Err(error) => {
                     let commands = format!(
-                        "{} --retries {retry_count} --alert-interval {alert_interval}{}",
+                        "{} --retries {retry_count} --alert-interval {alert_interval}{}{}",
                         format_commands(seed, kind),
-                        if random_durations { " --random-durations" } else { "" }
+                        if random_durations { " --random-durations" } else { "" },
+                        if uses_epochs { " --epochs" } else { "" }
                     );
                     progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                     lock(&failed_seeds).push(seed);

@@ -41,6 +41,7 @@ pub struct Environment<'a> {
     pub shared_log: Arc<SharedLog>,
     /// Each with its time and the index of its device.
     pub alert_observations: Mutex<Vec<(Micros, usize, Observation)>>,
+    pub epoch_hashes: Mutex<super::sealer::EpochHashes>,
     /// Later than every event and contact.
     pub end: Micros,
     /// The indexes of the events that wipe a device.
@@ -56,6 +57,8 @@ impl<'a> Environment<'a> {
             0 => Vec::new(),
             // The positions in a fork's log of alerts are not the archive's.
             _ if options.alert_interval > 0 => Vec::new(),
+            // A fork has no sealer.
+            _ if options.uses_epochs => Vec::new(),
             window_s => create_forks(scenario, &mut contacts, to_micros(window_s.into())),
         };
         let mut channels = Vec::new();
@@ -86,6 +89,7 @@ impl<'a> Environment<'a> {
             sample_interval: options.sample_interval.unwrap_or(choose_default(LARGE_FLEET_SAMPLE_INTERVAL)),
             channels,
             shared_log,
+            epoch_hashes: Mutex::default(),
             alert_observations: Mutex::default(),
             wipes,
         }

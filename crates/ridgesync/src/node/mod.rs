@@ -18,6 +18,7 @@ mod neighbors;
 mod peer_file;
 mod peers;
 mod queries;
+mod sealer;
 mod signatures;
 
 use std::net::SocketAddr;
@@ -26,6 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::{Mutex, Once};
+use ridgesync_core::Tuning;
 use ridgesync_core::items::{ItemIdGenerator, Operation};
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
@@ -77,6 +79,7 @@ struct NodeState {
     item_ids: Mutex<ItemIdGenerator>,
     lineage: u64,
     history_index: Arc<HistoryIndex>,
+    has_sealer: bool,
     query_dispatcher: Arc<query::Dispatcher>,
     final_link_save: Once,
     _shutdown_guard: DropGuard,
@@ -118,7 +121,10 @@ impl Node {
             relay_budget_bytes: config.relay_budget_bytes,
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
-            tuning: crate::session::create_tuning(info.is_archive),
+            tuning: Tuning {
+                uses_epochs: config.uses_epochs,
+                ..crate::session::create_tuning(info.is_archive)
+            },
             lineage,
             lineage_evidence,
             ..ReplicaConfig::new(info.device, info.is_archive, generate_random())
@@ -143,6 +149,11 @@ impl Node {
             runtime: Handle::current(),
         });
 
+        let has_sealer = config.uses_epochs && info.is_archive;
+        if has_sealer {
+            let run_sealer = sealer::create_sealer_task(network.clone(), config.data_directory.clone());
+            network.spawn_task(shutdown.clone(), run_sealer);
+        }
         let accept = listener::accept_connections(network.clone(), listener, config.relay_on_accept);
         network.spawn_task(shutdown.clone(), accept);
         if config.is_discovery_enabled {
@@ -192,6 +203,7 @@ impl Node {
             item_ids,
             lineage,
             history_index,
+            has_sealer,
             query_dispatcher,
             final_link_save: Once::new(),
             _shutdown_guard: shutdown.drop_guard(),
@@ -464,6 +476,7 @@ impl Node {
             attachments,
             attachment_field_prefix: format!("attachment-{:08x}-", self.0.lineage as u32),
             disk,
+            epochs: self.0.has_sealer.then(|| crate::epochs::EpochStatus::new(&self.host().hub)),
             totals: Totals {
                 commit_count: self.0.commit_count.load(Ordering::Relaxed),
                 flush_count: counts.flush_count.load(Ordering::Relaxed),

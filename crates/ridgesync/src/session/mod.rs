@@ -144,7 +144,7 @@ impl SessionHost {
     }
 
     /// Wakes the other sessions if one has changed what they share.
-    fn publish_hub_version(&self) {
+    pub(crate) fn publish_hub_version(&self) {
         self.hub_version.send_if_modified(|published| {
             let version = self.hub.version();
             std::mem::replace(published, version) != version

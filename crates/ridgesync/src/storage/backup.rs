@@ -21,9 +21,10 @@ use crate::identity::{IDENTITY_FILE_NAME, Identity};
 use crate::{DeviceInfo, DiskStore, Error, Result, attachments, read_device_info};
 
 /// Prefixes of the names that belong to one run or one disk, that a start writes anew, or that hold damaged data.
-const OMITTED_PREFIXES: [&str; 10] = [
+const OMITTED_PREFIXES: [&str; 11] = [
     "api-address",
     "board-mirror",
+    crate::epochs::CHECKPOINT_FILE_NAME,
     "history-index",
     "identity.pem.copy",
     "lock",

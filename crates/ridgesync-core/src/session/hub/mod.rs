@@ -1,6 +1,7 @@
 //! What the sessions of one device share.
 
 mod copy_offers;
+mod epochs;
 mod large_pieces;
 mod lexicons;
 mod paths;
@@ -35,6 +36,7 @@ use self::unarchived_index::UnarchivedIndex;
 use self::visible_bounds::VisibleBounds;
 use super::history::SharedHistory;
 use super::link::RateMeter;
+use crate::epochs::{Sealer, SharedEpochs};
 use crate::{DeviceId, DotSet, Session, Time, View};
 
 /// Coordinates the sessions of one device. Clones share their state.
@@ -65,6 +67,9 @@ struct Shared {
     catch_up_bytes: PlannedBytes,
     large_pieces: LargePieces,
     lexicons: Mutex<LexiconCache>,
+    epochs: Arc<SharedEpochs>,
+    /// The sealer that the sessions run, unless the host has it.
+    sealer: Mutex<Option<Sealer>>,
     /// For each peer, the unfinished measurement that its next session continues.
     partial_measurements: Mutex<BTreeMap<DeviceId, RateMeter>>,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
@@ -73,7 +78,7 @@ struct Shared {
 impl Hub {
     /// Changes whenever the device's other sessions must be polled.
     pub fn version(&self) -> u64 {
-        lock(&self.0.scheduler).version
+        lock(&self.0.scheduler).version + self.0.epochs.get_version()
     }
 
     /// How often the sessions have taken `path`.
@@ -227,6 +232,7 @@ impl Drop for Registration {
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);
         self.lock_copy_offers().remove_session(self.id);
+        self.remove_peer_epoch_status();
     }
 }
 

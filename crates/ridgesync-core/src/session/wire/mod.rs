@@ -6,6 +6,7 @@
 pub mod alerts;
 pub mod attachments;
 pub mod bounds;
+pub mod epochs;
 pub mod fallback;
 pub mod lexicons;
 pub mod notices;
@@ -149,6 +150,8 @@ pub(super) enum Message {
     Fallback(FallbackMessage),
     /// Precedes the first `StampBounds` of a session, if that has many rows.
     BoundRows(RowsMessage),
+    /// Between archives. It needs no base.
+    Epochs(epochs::EpochMessage),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -85,9 +85,7 @@ impl State {
         // then needs a repair, so the devices that write those must filter that move too.
         if !added.is_empty() && self.keeps_whole_log() && self.visible().is_subset(self.whole()) {
             let boards = self.boards().iter().filter(|(board, slots)| {
-                self.get_copy_index().has_written_slot(&added, (**board, slots), |slot, stamp| {
-                    slot.parse().list_versions().any(|version| version >= stamp && version.dot().is_none())
-                })
+                self.get_copy_index().has_version_without_dot(&added, (**board, slots))
             });
             self.mark_defective(Defect::Unverified, &boards.map(|(board, _)| *board).collect());
         }
@@ -116,7 +114,7 @@ impl State {
             return;
         }
         let void_dots = self.find_void_dots(self.visible());
-        let changed = subtract_symmetrically(&void_dots, &self.replacements.void_copies.excluded);
+        let changed = void_dots.symmetric_difference(&self.replacements.void_copies.excluded);
         let affected = self.select_affected_boards(&changed);
         if affected.is_empty() {
             self.replacements.void_copies.excluded = void_dots.clone();
@@ -134,10 +132,7 @@ impl State {
         let void_dots = self
             .get_copy_index()
             .select_in_cut(&self.find_void_dots(cut), &self.visible().union(self.visibility.detached_dots()));
-        self.select_affected_boards(&subtract_symmetrically(
-            &void_dots,
-            &self.replacements.void_copies.excluded,
-        ))
+        self.select_affected_boards(&void_dots.symmetric_difference(&self.replacements.void_copies.excluded))
     }
 
     /// Whether `piece` of `board` can fit any cut that this device may reach.
@@ -191,7 +186,7 @@ impl State {
 
     /// The copies within `snapshot_cut` and `cut` that either its snapshots exclude or `dots` has, but not both.
     fn find_differing_exclusions(&self, snapshot_cut: &SnapshotCut, dots: &DotSet, cut: &DotSet) -> DotSet {
-        let differing = subtract_symmetrically(&self.select_excluded(snapshot_cut), dots);
+        let differing = self.select_excluded(snapshot_cut).symmetric_difference(dots);
         let index = self.get_copy_index();
         index.select_in_cut(&index.select_in_cut(&differing, &snapshot_cut.cut), cut)
     }
@@ -216,8 +211,4 @@ impl State {
             boards.filter(|(board, slots)| self.get_copy_index().affects_board(dots, **board, slots));
         affected.map(|(board, _)| *board).collect()
     }
-}
-
-fn subtract_symmetrically(left: &DotSet, right: &DotSet) -> DotSet {
-    left.difference(right).union(&right.difference(left))
 }

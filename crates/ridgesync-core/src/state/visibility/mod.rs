@@ -20,6 +20,7 @@ pub(crate) use self::base_piece::{BasePiece, StoredPiece};
 use self::base_snapshots::BaseSnapshots;
 pub(crate) use self::detached::DetachedCommits;
 pub(crate) use self::prepared_boards::PreparedBoards;
+pub(crate) use self::slice_batch::SliceBatch;
 pub(crate) use self::steps::LoadedStep;
 pub(crate) use self::unlisted_transactions::{UnlistedGap, UnlistedTransactions};
 use super::invariants::check_subset;

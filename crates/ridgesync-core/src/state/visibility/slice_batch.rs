@@ -10,7 +10,7 @@ use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
 
 /// Slices copied out of a log scan, to be applied board by board in stamp order, which is a causal order.
 #[derive(Debug, Default)]
-pub(super) struct SliceBatch {
+pub(crate) struct SliceBatch {
     /// The entries that have a slice in the batch.
     pub entries: Vec<(Stamp, Dot)>,
     /// Whether any of them has a request hash.
@@ -47,8 +47,19 @@ impl SliceBatch {
     /// Copies the slices of `entry` that pass `filter`, as `exclusion` leaves them, and returns whether there were any.
     #[inline]
     pub fn insert(&mut self, entry: EntryRef<'_>, filter: &BoardFilter, exclusion: Exclusion<'_>) -> bool {
+        self.insert_matching(entry, |board| filter.contains(board), exclusion)
+    }
+
+    /// Like [`SliceBatch::insert`], for the boards for which `predicate` holds.
+    #[inline]
+    pub fn insert_matching(
+        &mut self,
+        entry: EntryRef<'_>,
+        predicate: impl Fn(BoardId) -> bool,
+        exclusion: Exclusion<'_>,
+    ) -> bool {
         let (slice_count, dependency_start) = (self.slices.len(), self.dependencies.len());
-        for (board, operations) in entry.slices().filter(|(board, _)| filter.contains(*board)) {
+        for (board, operations) in entry.slices().filter(|(board, _)| predicate(*board)) {
             if self.slices.len() == slice_count {
                 self.entries.push((entry.stamp, entry.dot));
                 self.has_request |= entry.request_hash().is_some();

@@ -74,7 +74,8 @@ impl Fleet {
     pub fn add_device(&mut self) -> usize {
         let index = self.disks.len();
         let seed = self.plan.seed << 32 | index as u64;
-        let config = ReplicaConfig::new(DeviceId(index as u32), index < self.plan.archive_count, seed);
+        let mut config = ReplicaConfig::new(DeviceId(index as u32), index < self.plan.archive_count, seed);
+        config.tuning.uses_epochs = crate::epochs::uses_epochs();
         let (replica, hub) = (Replica::open(config, MemoryStore::new()).unwrap(), Hub::default());
         let observed = Transactions::new();
         self.network.devices.push(Device { config, replica, hub, observed, clock_offset_s: 0 });

@@ -84,6 +84,7 @@ pub fn open_replica(
     if options.random_durations {
         config.tuning = config.tuning.with_random_durations(options.seed);
     }
+    config.tuning.uses_epochs = options.uses_epochs;
     Replica::open(config, store)
 }
 
