@@ -106,8 +106,8 @@ pub enum Delivery {
     Labels(Vec<(BoardId, crate::state::Label)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.
     Notices(Vec<SignedNotice>),
-    /// The boards of tablets that are one, two and three meetings away.
-    Neighbors([BoardSet; 3]),
+    /// What another tablet needs from relays.
+    Demand(crate::state::DemandSource, crate::state::DeviceDemand),
     /// The number of meetings over which the latest news of an archive has arrived.
     ArchiveHopCount(u8),
     /// A device's open request for snapshots or history.

@@ -159,6 +159,8 @@ pub struct ReplicaStatus {
     partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
     blocked: Vec<BlockedTransaction>,
+    /// The active boards for which no peer has had the archived entries that `blocked` waits for.
+    blocking_boards: Vec<String>,
     /// On an archive, the transactions that are known to exist and have not arrived.
     missing_count: u64,
     /// The first 100 ranges of those transactions.

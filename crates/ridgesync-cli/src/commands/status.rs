@@ -154,6 +154,11 @@ fn describe_held_back(status: &NodeStatus) -> Vec<String> {
         )
     });
     lines.extend(truncate_lines(causes.collect()));
+    if !replica.blocking_boards.is_empty() {
+        let count = format_count(replica.blocking_boards.len() as u64, "board");
+        lines.push(format!("No peer has had the history of {count}. Sync with an archive, or leave:"));
+        lines.extend(truncate_lines(replica.blocking_boards.iter().map(ToString::to_string).collect()));
+    }
     if replica.partial_step_count > 0 {
         let count = format_count(replica.partial_step_count, "transaction");
         lines.push(format!("{count} in an unfinished download, which the next sync continues."));

@@ -130,7 +130,7 @@ pub(super) fn convert_event(
         .into(),
         MilestoneSet { wall_s } => RetentionEvent::CheckpointSet { wall_s }.into(),
         NoticeLearned(signed) => NoticeEvent::Learned(signed.into()).into(),
-        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards.map(BoardSet::from), 0).into(),
+        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards.map(BoardSet::from)).into(),
         JoinRequested { request, wall_s } => {
             RelayEvent::JoinRequested { request: request.into(), wall_s }.into()
         }
@@ -316,8 +316,9 @@ impl From<store3::SignedNotice> for SignedNotice {
 impl From<store3::Neighborhood> for Neighborhood {
     fn from(stored: store3::Neighborhood) -> Self {
         let mut neighborhood = Self::default();
-        neighborhood.current = stored.current.map(BoardSet::from);
-        neighborhood.previous = stored.previous.map(BoardSet::from);
+        neighborhood.demands = crate::state::Demands::from_released(
+            [stored.current, stored.previous].map(|sets| sets.map(BoardSet::from)),
+        );
         neighborhood.period_start_s = stored.period_start_s;
         for (_, (request, arrival_s)) in stored.requests {
             neighborhood.insert_request(request.into(), arrival_s);

@@ -132,7 +132,7 @@ pub(super) fn convert_event(
         RepairsScheduled(deadlines) => RepairEvent::Scheduled(deadlines).into(),
         RetentionCheckpointSet { wall_s } => RetentionEvent::CheckpointSet { wall_s }.into(),
         NoticeLearned(signed) => NoticeEvent::Learned(signed.into()).into(),
-        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards, 0).into(),
+        NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards).into(),
         JoinRequested { request, wall_s } => {
             RelayEvent::JoinRequested { request: request.into(), wall_s }.into()
         }
@@ -361,8 +361,7 @@ impl From<store5::StoredReport> for StoredReport {
 impl From<store5::Neighborhood> for Neighborhood {
     fn from(stored: store5::Neighborhood) -> Self {
         let mut neighborhood = Self::default();
-        neighborhood.current = stored.current;
-        neighborhood.previous = stored.previous;
+        neighborhood.demands = crate::state::Demands::from_released([stored.current, stored.previous]);
         neighborhood.period_start_s = stored.period_start_s;
         neighborhood.refill_requests = convert_values(stored.refill_requests);
         for (device, (request, arrival_s)) in stored.requests {

@@ -37,6 +37,12 @@ pub fn sum_foreign_bytes(staging: &Staging<impl Store>, dots: &DotSet) -> Result
     Ok(byte_count)
 }
 
+/// Counts `byte_count` bytes of archived data for other devices against a tablet's daily allowance.
+pub fn spend_allowance(staging: &mut Staging<impl Store>, byte_count: u64) -> Result<(), StoreError> {
+    let spent = staging.state.compute_spent_allowance(byte_count, staging.wall_s);
+    spent.map_or(Ok(()), |spent| staging.record(RelayEvent::AllowanceSpent(spent)))
+}
+
 pub fn remove_entries(staging: &mut Staging<impl Store>, dots: &DotSet) -> Result<(), StoreError> {
     staging.store.remove_dots(dots)?;
     staging.invalidations.mark_frontier();
@@ -94,8 +100,12 @@ pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>)
             has_changed_slice |= !has_slices(entries[index].as_ref(), stored);
         }
     })?;
-    let added_bytes: u64 =
-        entries.iter().map(|entry| state.budget().count_foreign_bytes(entry.as_ref())).sum();
+    let (mut added_bytes, mut archived_bytes) = (0, 0);
+    for entry in &entries {
+        let byte_count = state.budget().count_foreign_bytes(entry.as_ref());
+        added_bytes += byte_count;
+        archived_bytes += if byte_count > 0 && state.archived().contains(entry.dot) { byte_count } else { 0 };
+    }
     if state.role().is_archive() {
         let repairs = entries.iter().filter(|entry| is_repair(Entry::as_ref(entry))).map(|entry| entry.dot);
         staging.downloads.record_received_repairs(&repairs.collect(), state.visible());
@@ -105,6 +115,7 @@ pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>)
     learn_board_updates(staging, &entries)?;
     staging.state.extend_backlog(&entries);
     staging.state.record_stored_bytes(&new_dots, added_bytes, replaced_bytes);
+    spend_allowance(staging, archived_bytes.saturating_sub(replaced_bytes))?;
     let whole: DotSet =
         entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
     if !whole.is_empty() {

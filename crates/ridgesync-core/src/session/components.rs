@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use super::alerts::AlertExchange;
 use super::announce::{
-    Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, RelayFloorGossip, ReportExchange,
-    confirm_offered_copies, pin_copies, receive_neighbors,
+    Announce, CopyAssignments, DemandGossip, ForeignWriteGossip, NeighborGossip, RelayFloorGossip,
+    ReportExchange, confirm_offered_copies, pin_copies,
 };
 use super::attachments::{Allowance, AttachmentExchange, settle_unread};
 use super::channel::{Channel, Inputs, Peer};
@@ -20,8 +20,8 @@ use super::mover_names::MoverNames;
 use super::notices::{NoticeExchange, poll_postponed_notices};
 use super::opening::Opening;
 use super::peer_messages::{
-    deliver_peer_boards, observe_request, receive_inventory, record_copies, record_first_copies,
-    record_peer_names, record_stored_entries,
+    observe_request, receive_inventory, record_copies, record_first_copies, record_peer_names,
+    record_stored_entries,
 };
 use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
@@ -58,6 +58,7 @@ pub(super) struct Components {
     pub serve: Serve,
     pub announce: Announce,
     gossip: NeighborGossip,
+    demands: DemandGossip,
     floors: RelayFloorGossip,
     copies: CopyAssignments,
     foreign_writes: ForeignWriteGossip,
@@ -106,6 +107,7 @@ impl Components {
             serve: Serve::default(),
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
+            demands: DemandGossip::default(),
             floors: RelayFloorGossip::default(),
             copies: CopyAssignments::default(),
             foreign_writes: ForeignWriteGossip::default(),
@@ -236,7 +238,7 @@ impl Components {
                 ));
                 self.crew.baseline = Some(sets);
             }
-            Message::Neighbors(boards) => receive_neighbors(boards.map(|boards| boards.set), inputs, channel),
+            Message::Demand(message) => self.demands.handle_message(message, inputs, peer, channel),
             Message::JoinRequest(request) => {
                 let request = JoinRequest::from(request);
                 self.gossip.record_join_request(&request, inputs);
@@ -525,6 +527,7 @@ impl Components {
         {
             self.announce.send_inventory(false, inputs, channel)?;
         }
+        self.demands.poll_transmit(inputs, peer, channel);
         self.gossip.poll_requests(inputs, peer, channel);
         // An assignment that cannot be recorded would be repeated for every peer.
         if !channel.lifecycle.is_serving_only() {
@@ -679,7 +682,6 @@ impl Components {
             && (self.last_meeting.is_none_or(is_due) || config.is_peer_archive && state.is_stale_gateway())
         {
             self.last_meeting = Some((now.wall_s, name_count));
-            deliver_peer_boards(inputs, &self.peer, channel);
             channel.deliveries.push(Delivery::Met { peer: config.peer, is_archive: config.is_peer_archive });
         }
     }

@@ -68,7 +68,7 @@ pub(crate) use self::freshness::{
     arrivals,
 };
 pub(crate) use self::image::StateImage;
-pub(crate) use self::log_index::{Coverage, LogEvent, LogIndex};
+pub(crate) use self::log_index::{Coverage, LogEvent, LogIndex, insert_class};
 pub(crate) use self::mirrored_heads::CommitHeads;
 pub(crate) use self::notices::{
     MAX_REISSUE_HEAD_COUNT, NoticeEvent, Notices, collect_write_offs, create_placeholder,
@@ -79,11 +79,12 @@ pub(crate) use self::persistence::{
     take_value,
 };
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
+pub(crate) use self::relay::{Allowance, Demands, HistoryNeed, MAX_DEMAND_RANK, MergedDemand};
 pub(crate) use self::relay::{
     Blockage, BundleId, Fallback, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest,
     FallbackVersion, FallbackWait, Flow, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
 };
-pub use self::relay::{DiskSpace, FallbackDelivery, JoinRequest, RefillRequest};
+pub use self::relay::{DemandSource, DeviceDemand, DiskSpace, FallbackDelivery, JoinRequest, RefillRequest};
 pub(crate) use self::relay::{Neighborhood, REFILL_RENEWAL_S, Relay, RelayEvent, VERIFICATION_HOP_COUNT};
 pub use self::remote_index::{ForeignWrites, KnownCut};
 pub(crate) use self::remote_index::{HeadSummary, RemoteEvent, RemoteIndex};

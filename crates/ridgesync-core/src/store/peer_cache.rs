@@ -24,8 +24,8 @@ pub(crate) enum CacheKey {
     ArrivalBlock(DeviceId, u32),
     /// Present from an upload ahead of a request until a catch-up from an archive has ended.
     UnconfirmedUpload,
-    /// The hash of the neighbors' boards that the peer was last told, and the wall time of that.
-    SentNeighbors(DeviceId),
+    /// The demands that the peer is known to have.
+    SentDemands(DeviceId),
     /// The large piece of a snapshot that the peer has probably received in part.
     LargePiece(DeviceId),
     /// Present if join requests took much of the last meeting with the peer, which was cut. It is the device of the last one.
@@ -65,7 +65,7 @@ impl CacheKey {
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
             Self::UplinkRoundTrip(peer),
-            Self::SentNeighbors(peer),
+            Self::SentDemands(peer),
             Self::LargePiece(peer),
             Self::JoinRequestCursor(peer),
             Self::CutUploadCount(peer),
@@ -85,7 +85,7 @@ impl CacheKey {
             Self::HasArrivals => vec![5],
             Self::ArrivalBlock(device, index) => serialize(&(6_u8, device, index)),
             Self::UnconfirmedUpload => vec![7],
-            Self::SentNeighbors(device) => serialize(&(8_u8, device)),
+            Self::SentDemands(device) => serialize(&(40_u8, device)),
             Self::LargePiece(device) => serialize(&(9_u8, device)),
             Self::JoinRequestCursor(device) => serialize(&(10_u8, device)),
             Self::UnnamedDevices => vec![11],

@@ -229,8 +229,10 @@ define_durations! {
         remote_holder_interval_s = 86_400, 3_600..=3 * 86_400;
         /// A complete session sends the foreign writes at most this often.
         foreign_writes_interval_ms = 60_000, 1_000..=300_000;
-        /// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
-        neighbors_interval_s = 4 * 3_600, 60..=86_400;
+        /// Unless it has changed, a demand is forwarded to a peer at most this often.
+        demand_interval_s = 86_400, 60..=86_400;
+        /// An archive searches its reports for a live gateway at most this often.
+        completion_interval_s = 60, 1..=3_600;
         /// An archive repeats an open refill request this often.
         refill_interval_ms = 60_000, 5_000..=300_000;
     }

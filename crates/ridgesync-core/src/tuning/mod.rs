@@ -65,6 +65,9 @@ pub struct Tuning {
     pub max_sealed_batch_count: u64,
     /// Above this much memory for the replaced versions of slots, the oldest epochs expire before the end of the retention period.
     pub max_version_bytes: u64,
+    /// The archived entries and snapshots that a tablet stores for other devices in a day, in stored bytes. That is about
+    /// twice their length on a local link. In a fleet that archives more, a tablet carries only the most urgent demands.
+    pub daily_relay_bytes: u64,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,
     /// The timers of a session as a whole.
@@ -111,6 +114,7 @@ impl Default for Tuning {
             uses_epochs: false,
             max_sealed_batch_count: 500_000,
             max_version_bytes: 768 << 20,
+            daily_relay_bytes: 16 << 20,
             link: LinkDurations::DEFAULT,
             meeting: MeetingDurations::DEFAULT,
             turns: TurnDurations::DEFAULT,
@@ -152,6 +156,7 @@ impl Tuning {
             max_stalled_round_count: choose(25, [0, default.max_stalled_round_count.into(), 1]) as u8,
             max_sealed_batch_count: choose(28, [4, default.max_sealed_batch_count as usize, 32]) as u64,
             max_version_bytes: choose(29, [512, default.max_version_bytes as usize, 8_192]) as u64,
+            daily_relay_bytes: choose(18, [default.daily_relay_bytes as usize, 512, 8_192]) as u64,
             lexicon: TrainingLimits {
                 min_token_count: 0,
                 part_word_count: choose(30, [16, default.lexicon.part_word_count, 128]),

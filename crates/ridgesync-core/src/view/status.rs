@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::causality::Walker;
 use crate::items::{find_wall_s, is_repair};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, Cut, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
+use crate::{BoardId, BoardSet, Cut, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
 
 /// The most rows in [`ReplicaStatus::blocked`] and in [`ReplicaStatus::missing`].
 const MAX_BLOCKED_COUNT: usize = 100;
@@ -33,6 +33,9 @@ pub struct ReplicaStatus {
     pub partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
     pub blocked: Vec<BlockedTransaction>,
+    /// The active boards for which no peer has had the archived entries that `blocked` waits for.
+    #[serde(default)]
+    pub blocking_boards: Vec<BoardId>,
     /// On an archive, the transactions that are known to exist and have not arrived.
     pub missing_count: u64,
     /// The first ranges of those transactions.
@@ -114,6 +117,7 @@ impl View {
             if state.role().is_archive() { self.find_missing(store, &orphans)? } else { DotSet::new() };
         let describe_range =
             |range: DotRange| MissingTransactions { first: range.first_dot(), last: range.last_dot() };
+        let blocked = self.explain_held_back(store, held_back.oldest_by_writer)?;
         Ok(ReplicaStatus {
             active_board_count: state.active().difference(state.hidden()).len() as u64,
             joining_board_count: state.joining().difference(state.hidden()).len() as u64,
@@ -122,7 +126,8 @@ impl View {
             held_back_counts: held_back.counts_by_board,
             archived_held_back_count: held_back.archived_count,
             partial_step_count,
-            blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
+            blocking_boards: self.find_blocking_boards(&blocked).iter().collect(),
+            blocked,
             missing_count: missing.count_dots(),
             missing: missing.ranges().take(MAX_BLOCKED_COUNT).map(describe_range).collect(),
             needs_snapshots: state.needs_rebase() && !state.active().is_subset(state.hidden()),
@@ -254,6 +259,17 @@ impl View {
             }
         })?;
         Ok((held_back, partial_step_count))
+    }
+
+    /// The shown boards on which the log may lack a slice of an archived entry that one of `blocked` waits for.
+    fn find_blocking_boards(&self, blocked: &[BlockedTransaction]) -> BoardSet {
+        let state = &self.0;
+        if state.role().is_archive() {
+            return BoardSet::default();
+        }
+        let missing: DotSet = blocked.iter().map(|blocked| blocked.missing).collect();
+        let dots = missing.intersection(state.archived()).difference(state.whole());
+        state.log().coverage().find_uncovered_boards(&state.active().difference(state.hidden()), &dots)
     }
 
     /// Follows each of `waiting` through blocked writers to an entry that the log does not hold whole.

@@ -9,6 +9,7 @@ mod catch_up_memory;
 mod clocks;
 mod coalescing;
 mod compression;
+mod demands;
 mod fallback;
 mod field_cases;
 mod fleet;

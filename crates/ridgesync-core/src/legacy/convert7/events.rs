@@ -178,7 +178,7 @@ pub(super) fn convert_event<const FORMAT: u32>(
             }
         },
         Relay(event) => match event {
-            store7::RelayEvent::NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards, 0).into(),
+            store7::RelayEvent::NeighborsLearned(boards) => RelayEvent::NeighborsLearned(boards).into(),
             store7::RelayEvent::JoinRequested { request, wall_s } => {
                 RelayEvent::JoinRequested { request: request.into(), wall_s }.into()
             }

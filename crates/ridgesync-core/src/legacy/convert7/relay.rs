@@ -8,8 +8,7 @@ use crate::state;
 impl<const FORMAT: u32> From<store7::Neighborhood<FORMAT>> for state::Neighborhood {
     fn from(stored: store7::Neighborhood<FORMAT>) -> Self {
         let mut neighborhood = Self::default();
-        neighborhood.current = stored.current;
-        neighborhood.previous = stored.previous;
+        neighborhood.demands = state::Demands::from_released([stored.current, stored.previous]);
         neighborhood.period_start_s = stored.period_start_s;
         neighborhood.requests = stored
             .requests

@@ -1,6 +1,7 @@
 //! Stages snapshots, and drops those that nobody needs.
 
 use super::gateway::measure_cached_boards;
+use crate::replica::log::spend_allowance;
 use crate::replica::staging::Staging;
 use crate::state::{Piece, ReplacementEvent, SnapshotCut, SnapshotEvent, StagingOptions};
 use crate::store::{Store, StoreError};
@@ -84,6 +85,9 @@ pub fn stage_snapshots(
         return Ok(());
     }
     pieces.retain(|(board, _)| boards.contains(*board));
+    let carried = boards.difference(state.active()).difference(state.joining());
+    let carried_pieces = pieces.iter().filter(|(board, _)| carried.contains(*board));
+    spend_allowance(staging, carried_pieces.map(|(_, piece)| piece.slots.count_bytes()).sum())?;
     staging.state.record_snapshot_sender(&boards, options.is_from_holder);
     record_pieces(staging, snapshot_cut, pieces)?;
     options.defect.map_or(Ok(()), |defect| staging.record(ReplacementEvent::DefectStaged(defect, boards)))

@@ -8,8 +8,8 @@ use crate::alerts::{AlertBatch, AlertDelivery, Content};
 use crate::local::{apply_deliveries, exchange_bytes};
 use crate::types::request_identity::RequestIdentity;
 use crate::{
-    AlertId, BoardId, BoardSet, Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig,
-    Session, SessionConfig, Time,
+    AlertId, BoardId, Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig, Session,
+    SessionConfig, Time,
 };
 
 const NOW: Time = Time { wall_s: 1_800_000_000, monotonic_ms: 0 };
@@ -36,9 +36,9 @@ impl Fleet {
             |id: u32| Replica::open(ReplicaConfig::new(DeviceId(id), id == 0, id.into()), MemoryStore::new());
         let (archive, mut tablet) = (open(0).unwrap(), open(1).unwrap());
         tablet.change_replica_set(&Vec::from_iter((0..BOARDS_PER_TABLET).map(BoardId)), &[]).unwrap();
-        let neighbors =
-            [(0..neighborhood_board_count).map(BoardId).collect(), BoardSet::default(), BoardSet::default()];
-        apply_deliveries(&mut tablet, vec![Delivery::Neighbors(neighbors)], NOW).unwrap();
+        let (source, demand) =
+            crate::state::DeviceDemand::for_group((0..neighborhood_board_count).map(BoardId).collect(), 1);
+        apply_deliveries(&mut tablet, vec![Delivery::Demand(source, demand)], NOW).unwrap();
         Self { archive, tablet, tablet_count, random: ChaCha8Rng::seed_from_u64(1) }
     }
 

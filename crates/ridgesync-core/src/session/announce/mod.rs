@@ -1,6 +1,7 @@
 //! What a device tells a peer unasked: its inventory, new entries, receipts and its neighbors' needs.
 
 mod copies;
+mod demands;
 mod foreign_writes;
 mod join_requests;
 mod neighbors;
@@ -10,8 +11,9 @@ mod replication;
 mod reports;
 
 pub(super) use self::copies::{CopyAssignments, confirm_offered_copies, pin_copies};
+pub(super) use self::demands::DemandGossip;
 pub(super) use self::foreign_writes::ForeignWriteGossip;
-pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
+pub(super) use self::neighbors::NeighborGossip;
 use self::push::Pushes;
 pub(super) use self::relay_floors::RelayFloorGossip;
 use self::replication::Replication;

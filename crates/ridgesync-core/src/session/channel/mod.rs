@@ -22,7 +22,7 @@ use super::sets::{Baseline, Sets};
 use super::wire::{Hello, Inventory, Message};
 use super::work::{Work, WorkPermit};
 use crate::codec::{Lexicon, References, StreamContext};
-use crate::state::{ArchiveTime, State};
+use crate::state::{Allowance, ArchiveTime, State};
 use crate::store::StoreReader;
 use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Time, Tuning, View};
 
@@ -50,6 +50,11 @@ impl Inputs<'_> {
 
     pub fn get_tuning(&self) -> &Tuning {
         &self.state.settings().tuning
+    }
+
+    /// What limits the archived data that this side downloads for other devices. A courier has no such limit.
+    pub fn get_allowance(&self) -> Option<Allowance> {
+        self.state.get_allowance(self.now.wall_s).filter(|_| !self.config.is_courier)
     }
 
     /// Whether this side downloads relay data.
@@ -86,6 +91,8 @@ pub(super) struct Peer {
     pub offered_copies: DotSet,
     pub is_unsubscribed: bool,
     pub is_relay_paused: bool,
+    /// Whether its allowance has no room for archived entries outside its demands.
+    pub declines_history: bool,
     pub is_synced: bool,
     /// Whether its stream `UPLOAD` is open.
     pub is_uploading: bool,

@@ -12,6 +12,11 @@ pub fn request_carried_snapshots(context: &RequestContext<'_>, requested: &[Boar
     let RequestContext { inputs: Inputs { state, config, .. }, peer, round, .. } = *context;
     let snapshots = state.snapshots();
     let candidates = BoardSet::union_all(requested.iter().cloned());
+    let allowance = context.inputs.get_allowance();
+    let candidates = match allowance.is_some_and(|allowance| allowance.is_fleet_large) {
+        true => candidates.intersection(&state.collect_near_requested_boards()),
+        false => candidates,
+    };
     let candidates =
         candidates.difference(state.active()).difference(state.joining()).difference(&round.snapshot_boards);
     if candidates.is_empty() {
@@ -44,6 +49,8 @@ pub fn request_carried_snapshots(context: &RequestContext<'_>, requested: &[Boar
         snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
     let held_cut = held_cut.intersection(state.archived());
     let byte_limit = state.budget().count_claimable_snapshot_bytes(&boards, &context.peer.visible);
+    let byte_limit =
+        allowance.map_or(byte_limit, |allowance| allowance.count_available_bytes(1).min(byte_limit));
     request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
 }
 

@@ -101,7 +101,7 @@ pub struct Demand {
     /// The boards whose history other devices need. A request for their snapshots can follow, and is a new demand.
     history_boards: BoardSet,
     /// The boards of the tablets that it has met or heard of.
-    neighborhood_boards: [BoardSet; 3],
+    neighborhood_boards: BoardSet,
     /// The entries of the open refill requests.
     refill_dots: DotSet,
 }
@@ -124,8 +124,7 @@ impl Demand {
         if index == RELAY {
             demand.requested_boards = state.relay().neighborhood().collect_requested_boards();
             demand.history_boards = state.relay().neighborhood().collect_history_boards();
-            demand.neighborhood_boards =
-                [0, 1, 2].map(|index| state.relay().neighborhood().get_boards(index));
+            demand.neighborhood_boards = state.relay().neighborhood().demands.get_all_boards().clone();
             demand.refill_dots = state.relay().neighborhood().collect_refill_dots(state.device());
         }
         demand

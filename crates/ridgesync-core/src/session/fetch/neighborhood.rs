@@ -6,23 +6,26 @@ use super::needs::{MAX_REQUEST_COUNT, RequestContext};
 use super::relay_requests::count_evictable_budget_bytes;
 use crate::session::channel::Inputs;
 use crate::session::wire::{CatchUp, Purpose, Request, Stream};
+use crate::state::{HistoryNeed, insert_class};
 use crate::{BoardSet, Cut, DotSet};
 
 /// A response may exceed the relay budget by about what an uplink carries until the next eviction, so that a full relay
 /// passes recent history on.
 const MAX_EXCESS_BYTES: u64 = 1 << 20;
 
-/// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs the entries
-/// of the cut `floor`.
+/// Asks for the largest class of the boards of `needs` whose coverage is behind the peer's archived cut. Nobody needs the
+/// entries of the cut `floor`.
 pub fn request_neighborhood(
     stream: Stream,
-    boards: &BoardSet,
+    needs: &[HistoryNeed],
     floor: &DotSet,
     context: &RequestContext<'_>,
 ) -> Option<Request> {
     let RequestContext { inputs: Inputs { state, config, .. }, round, .. } = *context;
-    let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
-    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.budget().count_claimable_bytes() == 0
+    let request_count = round.count_requests(stream);
+    if needs.iter().all(|need| need.boards.is_subset(&round.served_boards))
+        || request_count >= MAX_REQUEST_COUNT
+        || state.budget().count_claimable_bytes() == 0
     {
         return None;
     }
@@ -31,11 +34,19 @@ pub fn request_neighborhood(
     // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
     let is_reached = config.is_peer_archive && context.has_active_response() && !state.needs_rebase();
     let goal = if is_reached { goal.intersection(state.visible()) } else { goal };
-    let behind = state.log().coverage().find_uncovered_boards(&boards, &goal.difference(state.whole()));
-    // An urgent request also subscribes to its boards.
-    let subscribes = stream.is_urgent() && config.is_live;
-    let behind = if subscribes { behind.union(&boards.difference(state.active())) } else { behind };
-    let classes = state.log().partition(&behind);
+    let missing = goal.difference(state.whole());
+    // In these classes the history below a need's floor counts as covered.
+    let mut classes: Vec<(BoardSet, DotSet)> = Vec::new();
+    for need in needs {
+        let boards = need.boards.difference(&round.served_boards);
+        let behind = state.log().coverage().find_uncovered_boards(&boards, &missing.difference(&need.floor));
+        // An urgent request also subscribes to its boards.
+        let subscribes = stream.is_urgent() && config.is_live;
+        let behind = if subscribes { behind.union(&boards.difference(state.active())) } else { behind };
+        for (boards, covered) in state.log().partition(&behind) {
+            insert_class(&mut classes, boards, covered.union(&need.floor));
+        }
+    }
     let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
     let (boards, covered) = if is_last_request {
         classes
@@ -45,8 +56,13 @@ pub fn request_neighborhood(
     } else {
         classes.iter().max_by_key(|(boards, _)| boards.len())?.clone()
     };
-    let covered = covered.union(&floor);
-    let from = state.join_known_cuts(&floor, &covered);
+    let from = state.join_known_cuts(&floor, &covered.union(&floor));
+    // The response is taken as coverage of all that it skips above `from`, so the log must have that.
+    let covered = if needs.iter().all(|need| need.floor.is_subset(&from)) {
+        covered
+    } else {
+        state.find_covered(&boards)
+    };
     let covered = covered.intersection(state.archived()).union(&from);
     let surplus_counts = if is_last_request && !config.is_peer_archive {
         count_surpluses(&classes, &state.archived().difference(&covered))

@@ -12,7 +12,7 @@ use crate::session::snapshot_hashes::list_staged_hashes;
 use crate::session::wire::{
     ActiveBoards, CatchUp, Entries, Purpose, Request, Snapshots, Stream, TransferSets,
 };
-use crate::state::{Piece, State};
+use crate::state::{HistoryNeed, Piece, State};
 use crate::{BoardSet, DotSet};
 
 /// After this many state transfers were overtaken before their end, a tablet asks for steps, which keep what arrives.
@@ -70,7 +70,8 @@ pub fn create_urgent_request(stream: Stream, context: &RequestContext<'_>) -> Op
         CREW_BOARDS if context.has_active_response() && !state.role().is_gateway() => {
             let cuts = context.crew.iter().map(|member| member.peer_visible.clone());
             let floor = cuts.reduce(|left, right| left.intersection(&right))?.intersection(state.archived());
-            request_neighborhood(stream, &collect_boards(context.crew), &floor, context)
+            let need = HistoryNeed { boards: collect_boards(context.crew), floor: DotSet::new() };
+            request_neighborhood(stream, &[need], &floor, context)
         }
         OWN_ENTRIES if round.is_due(stream) && context.has_active_response() => {
             let own = state.select_lasting_dots(&peer.inventory.as_ref()?.stored);

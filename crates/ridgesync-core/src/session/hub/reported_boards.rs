@@ -1,4 +1,4 @@
-//! On an archive, the boards that each device has reported, from which it completes a tablet's neighborhood.
+//! On an archive, the boards that each device has reported, from which it completes a relay's neighborhood.
 //!
 //! A relay can bring a tablet up to date only if it carries every one of that tablet's boards. Without this, a few boards
 //! of a crew that it has not heard of block all the others (journal/decisions/neighborhood-completion.md).
@@ -18,15 +18,24 @@ pub struct ReportedBoards(BTreeMap<DeviceId, (u32, BoardSet)>);
 impl ReportedBoards {
     /// The other boards of the devices that have at least half of theirs in `carried`. The devices that lack the smallest
     /// share go first, and the result is no larger than `carried`.
+    ///
+    /// A gateway gets those of every device with a board in `carried`. If one arrives during an outage, a gap on any of its
+    /// boards holds back all edits of the camp.
     pub fn complete_boards(
         &mut self,
         carried: &BoardSet,
+        is_gateway: bool,
         state: &State,
         store: &dyn StoreReader,
         wall_s: u64,
     ) -> BoardSet {
         self.load_profiles(state, store, wall_s);
         let (filter, mut candidates) = (BoardFilter::new(carried), Vec::new());
+        if is_gateway {
+            let sets = self.0.values().map(|(_, boards)| boards);
+            let sharing = sets.filter(|boards| boards.iter().any(|board| filter.contains(board)));
+            return BoardSet::union_all(sharing.cloned()).difference(carried);
+        }
         for (_, boards) in self.0.values() {
             let (board_count, missing) =
                 (boards.len(), boards.iter().filter(|board| !filter.contains(*board)));

@@ -6,6 +6,7 @@
 pub mod alerts;
 pub mod attachments;
 pub mod bounds;
+pub mod demands;
 pub mod epochs;
 pub mod fallback;
 pub mod lexicons;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use self::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use self::attachments::AttachmentMessage;
 use self::bounds::RowsMessage;
+use self::demands::DemandMessage;
 use self::fallback::FallbackMessage;
 use self::lexicons::LexiconMessage;
 use self::notices::NoticeRanges;
@@ -64,9 +66,7 @@ pub(super) enum Message {
     Inventory(Inventory),
     /// The sender has stored these sets as a baseline.
     Baseline(BaselineSets),
-    /// The boards of the tablets that are one and two meetings away from the sender. An archive answers with the boards
-    /// that complete the second set, in place of that.
-    Neighbors([SetRef<BoardSet>; 2]),
+    Demand(DemandMessage),
     JoinRequest(JoinRequest),
     RefillRequest(RefillRequest),
     /// The sender's download on an uplink, with a number that `ClaimSeen` returns.
@@ -580,7 +580,9 @@ impl Message {
                 visitor.visit_boards(&mut sets.scope);
                 visitor.visit_boards(&mut sets.directory);
             }
-            Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
+            Self::Demand(message) => {
+                message.get_boards_mut().into_iter().for_each(|boards| visitor.visit_boards(boards))
+            }
             Self::StampBounds { cut: Some(cut), .. } => visitor.visit_cut(cut),
             Self::BoundRows(RowsMessage::Offer(offer)) => visitor.visit_cut(&mut offer.cut),
             Self::ForeignWrites { cut, added_boards } => {

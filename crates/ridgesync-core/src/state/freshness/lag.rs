@@ -49,6 +49,12 @@ impl Lag {
     pub fn is_open(&self) -> bool {
         self.open.is_some()
     }
+
+    /// The days since a device that is behind was last current.
+    pub fn count_days(&self, wall_s: u64) -> u8 {
+        let lag_s = self.open.map_or(0, |open| wall_s.saturating_sub(open.since_s));
+        (lag_s.min(MAX_LAG_S) / 86_400) as u8
+    }
 }
 
 impl Freshness {

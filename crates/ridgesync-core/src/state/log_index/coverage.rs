@@ -168,7 +168,8 @@ impl FromIterator<(Scope, DotSet)> for Coverage {
     }
 }
 
-fn insert_class(classes: &mut Vec<(BoardSet, DotSet)>, members: BoardSet, covered: DotSet) {
+/// Adds `members` to the class with the dots `covered`.
+pub(crate) fn insert_class(classes: &mut Vec<(BoardSet, DotSet)>, members: BoardSet, covered: DotSet) {
     if members.is_empty() {
         return;
     }

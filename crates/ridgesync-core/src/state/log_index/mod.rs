@@ -4,7 +4,7 @@ mod coverage;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::coverage::Coverage;
+pub(crate) use self::coverage::{Coverage, insert_class};
 use super::{State, StateImage};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Cut, DotSet, Entry, Scope};

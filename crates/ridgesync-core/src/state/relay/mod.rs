@@ -1,22 +1,29 @@
 //! What a device carries for others, and how much room that takes.
 
+mod allowance;
 mod budget;
+mod demands;
 mod fallback;
 mod neighborhood;
+mod selection;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::allowance::Allowance;
+use self::allowance::SpentAllowance;
+pub use self::demands::{DemandSource, DeviceDemand};
+pub(crate) use self::demands::{Demands, MAX_DEMAND_RANK, MergedDemand};
 pub use self::fallback::FallbackDelivery;
 pub(crate) use self::fallback::{
     Blockage, BundleId, Fallback, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest,
     FallbackVersion, FallbackWait, Flow, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,
 };
-use self::neighborhood::BoardsByDistance;
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::neighborhood::{Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT};
+pub(crate) use self::selection::HistoryNeed;
 use super::{State, StateImage};
-use crate::{DeviceId, DotSet, Entry, Stamp};
+use crate::{BoardSet, DeviceId, DotSet, Entry, Stamp};
 
 /// History leaves this much of a disk free, or one part in [`FREE_DISK_DIVISOR`] if that is less.
 const MIN_FREE_DISK_BYTES: u64 = 1 << 30;
@@ -44,9 +51,7 @@ pub(crate) struct Relay {
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     has_counted_foreign_bytes: bool,
     fallback: Fallback,
-    /// When the neighborhood last grew, in Unix seconds.
-    #[serde(skip)]
-    neighbors_learned_s: u64,
+    spent_allowance: SpentAllowance,
     /// Counts the changes, other than new whole entries and steps, after which a peer can download more.
     #[serde(skip)]
     update_count: u64,
@@ -72,8 +77,8 @@ pub(crate) struct Relay {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum RelayEvent {
-    /// The second field is the wall time, which a replay does not restore.
-    NeighborsLearned(BoardsByDistance, #[serde(skip)] u64),
+    /// Only in the journal of format 7 or an earlier one: the boards of tablets that are one, two and three meetings away.
+    NeighborsLearned([BoardSet; 3]),
     JoinRequested {
         request: JoinRequest,
         wall_s: u64,
@@ -90,16 +95,17 @@ pub(crate) enum RelayEvent {
         relay_bytes: u64,
     },
     Fallback(FallbackEvent),
+    DemandLearned(DemandSource, DeviceDemand),
+    AllowanceSpent(SpentAllowance),
 }
 
 impl RelayEvent {
     pub(super) fn apply(self, state: &mut State) {
         let relay = &mut state.relay;
         match self {
-            Self::NeighborsLearned(boards, wall_s) => {
-                relay.neighborhood.insert_boards(&boards);
-                relay.neighbors_learned_s = wall_s;
-            }
+            Self::NeighborsLearned(boards) => relay.neighborhood.demands.extend_groups(&boards),
+            Self::DemandLearned(source, demand) => relay.neighborhood.demands.insert_demand(source, demand),
+            Self::AllowanceSpent(spent) => relay.spent_allowance = spent,
             Self::JoinRequested { request, wall_s } => {
                 if request.device == state.device {
                     relay.join_request_version = request.version;
@@ -129,7 +135,6 @@ impl Relay {
         refill_arrivals_s: &OrdMap<DeviceId, u64>,
         join_request_version: Stamp,
         has_counted_foreign_bytes: bool,
-        neighbors_learned_s: u64,
         update_count: u64,
         cached_bytes: u64,
         undelivered_bytes: u64,
@@ -163,6 +168,7 @@ impl Relay {
             join_request_version,
             has_counted_foreign_bytes,
             fallback,
+            spent_allowance,
             ..
         } = std::mem::take(self);
         *self = Self {
@@ -171,6 +177,7 @@ impl Relay {
             join_request_version,
             has_counted_foreign_bytes,
             fallback,
+            spent_allowance,
             ..Self::default()
         };
     }

@@ -1,13 +1,14 @@
-//! What other tablets need: their boards, and their open join requests. Both only steer relaying.
+//! What other tablets need: their demands, and their open join requests. Both only steer relaying.
 
 use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use super::demands::Demands;
 use crate::{BoardId, BoardSet, DeviceId, DotSet, Stamp};
 
-/// Boards are remembered for one to two periods.
+/// Demands are remembered for one to two periods.
 const PERIOD_S: u64 = 3 * 86_400;
 
 /// A request is kept at least this long after it arrived.
@@ -39,9 +40,6 @@ const MAX_NEIGHBORHOOD_BOARD_COUNT: usize = 750_000;
 
 /// Of a set that exceeds the room, a relay takes this many boards whose names it lacks.
 const MAX_UNNAMED_BOARD_COUNT: usize = 1_024;
-
-/// Index `n` has the boards of the tablets that are `n + 1` meetings away.
-pub(crate) type BoardsByDistance = [BoardSet; 3];
 
 /// The boards that `device` needs from any relay. An empty set closes its earlier request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -94,6 +92,11 @@ impl JoinRequest {
         }
     }
 
+    /// Whether relays need the history of all of `boards`: its device is more than one meeting away, or asks for nothing else.
+    pub(super) fn needs_history(&self) -> bool {
+        self.hop_count > u8::from(!self.snapshot_boards.is_empty())
+    }
+
     /// Whether it has passed no relay. [`JoinRequest::count_hop`] yields neither of the initial hop counts.
     pub(crate) fn is_from_requester(&self) -> bool {
         matches!(self.hop_count, 0 | VERIFICATION_HOP_COUNT)
@@ -110,8 +113,7 @@ pub struct RefillRequest {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Neighborhood {
-    pub current: BoardsByDistance,
-    pub previous: BoardsByDistance,
+    pub demands: Demands,
     pub period_start_s: u64,
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
@@ -131,22 +133,6 @@ struct RequestedBoards {
 }
 
 impl Neighborhood {
-    pub fn get_boards(&self, distance_index: usize) -> BoardSet {
-        self.current[distance_index].union(&self.previous[distance_index])
-    }
-
-    pub fn is_known(&self, boards: &BoardsByDistance) -> bool {
-        boards.iter().zip(&self.current).all(|(new, known)| new.is_subset(known))
-    }
-
-    pub fn insert_boards(&mut self, boards: &BoardsByDistance) {
-        for (index, new) in boards.iter().enumerate() {
-            if self.has_room_for(new) {
-                self.current[index] = self.current[index].union(new);
-            }
-        }
-    }
-
     /// All of `boards` if they fit, and otherwise those in `directory` and a few others. A replica set can have any number of
     /// ids that no board has, so the room goes to the boards that are known to exist, and then to the shortest ranges.
     pub fn restrict_boards(&self, boards: &BoardSet, directory: &BoardSet) -> BoardSet {
@@ -162,16 +148,16 @@ impl Neighborhood {
     }
 
     /// Whether `boards` take at most half of the free room, so that large sets leave some for those of usual tablets.
-    fn has_room_for(&self, boards: &BoardSet) -> bool {
-        let requested = self.requests.values().map(|(request, _)| &request.boards);
-        let sets: Vec<&BoardSet> = self.current.iter().chain(&self.previous).chain(requested).collect();
+    pub fn has_room_for(&self, boards: &BoardSet) -> bool {
+        let requested = || self.requests.values().map(|(request, _)| &request.boards);
         let fits = |known_count: usize, added_count: usize| {
             known_count + 2 * added_count <= MAX_NEIGHBORHOOD_BOARD_COUNT
         };
-        fits(sets.iter().map(|known| known.len()).sum(), boards.len()) || {
-            let known = BoardSet::union_all(sets.into_iter().cloned());
-            fits(known.len(), boards.difference(&known).len())
-        }
+        fits(self.demands.sum_board_counts() + requested().map(BoardSet::len).sum::<usize>(), boards.len())
+            || {
+                let known = BoardSet::union_all(requested().cloned()).union(self.demands.get_all_boards());
+                fits(known.len(), boards.difference(&known).len())
+            }
     }
 
     pub fn is_expiry_due(&self, wall_s: u64) -> bool {
@@ -186,15 +172,16 @@ impl Neighborhood {
     pub fn expire(&mut self, wall_s: u64) {
         // This device's own request can exceed the limit, and so can a store of release 0.4.
         if !self.has_room_for(&BoardSet::default()) {
-            (self.current, self.previous, self.requests) = Default::default();
+            self.demands.clear();
+            self.requests.clear();
         }
         let has_period_ended = wall_s.saturating_sub(self.period_start_s) >= PERIOD_S;
         if has_period_ended {
-            self.previous = std::mem::take(&mut self.current);
+            self.demands.end_period();
             self.period_start_s = wall_s;
         } else if self.period_start_s.saturating_sub(wall_s) >= PERIOD_S {
             // The clock may have been reset, and its correction will end this period.
-            self.current = [0, 1, 2].map(|index| self.get_boards(index));
+            self.demands.renew_all();
             self.period_start_s = wall_s;
         }
         self.requested_boards = Arc::default();
@@ -295,7 +282,7 @@ impl Neighborhood {
     /// Every board whose history this device carries for others.
     pub fn collect_all_boards(&self) -> BoardSet {
         let requested_boards = [self.collect_requested_boards(), self.collect_history_boards()];
-        BoardSet::union_all((0..3).map(|index| self.get_boards(index)).chain(requested_boards))
+        BoardSet::union_all(requested_boards).union(self.demands.get_all_boards())
     }
 
     /// The boards of which devices other than this one and `peer` need snapshots, by hop count, ascending.
@@ -321,10 +308,7 @@ impl Neighborhood {
             let by_hop_count: Vec<BoardSet> = (0..=max_hop_count.unwrap_or(0)).map(collect_hop).collect();
             RequestedBoards {
                 snapshots: BoardSet::union_all(by_hop_count.iter().cloned()),
-                history: self.collect_boards(|request| {
-                    (request.hop_count > u8::from(!request.snapshot_boards.is_empty()))
-                        .then_some(&request.boards)
-                }),
+                history: self.collect_boards(|request| request.needs_history().then_some(&request.boards)),
                 by_hop_count,
             }
         })
