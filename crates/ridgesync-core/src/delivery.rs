@@ -86,6 +86,8 @@ pub enum Delivery {
     /// What is still arriving from a peer. It counts for 30 seconds at most. A host delivers [`Download::Idle`] when
     /// a session may have ended within a response.
     Download(DeviceId, Download),
+    /// Has the replica publish the derived repairs that a peer cannot derive.
+    RepairDemand(RepairDemand),
     /// These entries of another archive stay invisible until its next such delivery, or the end of its download.
     Withheld(DeviceId, DotSet),
     /// A peer has served a join, which therefore does not wait for another peer's response.
@@ -151,6 +153,24 @@ pub enum Download {
     Other,
     /// Joins wait too, since the rest does not cover their boards.
     ActiveBoards,
+}
+
+/// Selects the derived repairs that a peer needs.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RepairDemand {
+    /// The active boards of the peer.
+    pub peer_boards: BoardSet,
+    /// The active boards of each other device that is expected to publish the repairs which it derives.
+    pub delegate_boards: Vec<BoardSet>,
+    /// Whether the publication waits for the open downloads, which may bring the same repairs.
+    pub may_wait: bool,
+}
+
+impl RepairDemand {
+    /// Selects all repairs that a device with only `peer_boards` cannot derive, at once.
+    pub fn new(peer_boards: BoardSet) -> Self {
+        Self { peer_boards, ..Self::default() }
+    }
 }
 
 impl Delivery {

@@ -274,11 +274,14 @@ impl BoardState {
 
     /// Replaces the slots with `keys` by those of `source`, if it has them.
     pub(crate) fn copy_slots<'a>(&mut self, source: &Self, keys: impl Iterator<Item = ItemKey<'a>>) {
-        for slot in keys.filter_map(|key| source.get_slot_by_key(key)) {
-            self.replace_slot(self.slots.find(slot.key()), slot.clone());
-            self.update_due_id(slot.id_bytes());
-            self.assign_suffixes(slot.id_bytes());
-        }
+        keys.filter_map(|key| source.get_slot_by_key(key)).for_each(|slot| self.set_slot(slot.clone()));
+    }
+
+    /// Inserts `slot`, or replaces the slot with its key. The other slots of this board decide about its suffix.
+    pub(super) fn set_slot(&mut self, slot: Slot) {
+        self.replace_slot(self.slots.find(slot.key()), slot.clone());
+        self.update_due_id(slot.id_bytes());
+        self.assign_suffixes(slot.id_bytes());
     }
 
     /// Appends `slot`. Fails unless its key exceeds all others.

@@ -11,6 +11,10 @@ use super::{Birth, BoardMap, ItemKey, TaskIndex, parse_slice};
 use crate::types::parallel::map_items;
 use crate::{BoardId, EntryRef};
 
+/// The most repairs of one task in one step. A task of unknown birth can need one for each of its due slots, and one for minimum
+/// versions. The limit matters for slices from a faulty peer, which can leave slots that no repair makes consistent.
+pub const MAX_REPAIR_ROUND_COUNT: usize = 16;
+
 /// The slices of one entry that repairs each task in `slots`, ascending by board. `index` must be current.
 pub fn build_repair<'a>(
     boards: &'a BoardMap,
@@ -33,7 +37,7 @@ pub fn build_repair_with_limit<'a>(
         boards_by_key.entry(key).or_default().push(board);
     }
     let build_task_repair = |(key, start_boards): (_, Vec<_>)| {
-        TaskRepair::new(boards, index, key, &start_boards, max_uniform_length)
+        TaskRepair::from_boards(boards, index, key, &start_boards, max_uniform_length)
     };
     join_repairs(&mut Vec::from_iter(boards_by_key.into_iter().map(build_task_repair)))
 }
@@ -55,7 +59,7 @@ pub fn build_task_repairs<'a>(
         tasks[task_index].1.push(board);
     }
     map_items(&tasks, index.stores_every_board(), |(key, start_boards)| {
-        TaskRepair::new(boards, index, *key, start_boards, MAX_UNIFORM_LENGTH)
+        TaskRepair::from_boards(boards, index, *key, start_boards, MAX_UNIFORM_LENGTH)
     })
 }
 
@@ -75,14 +79,31 @@ impl<'a> TaskRepair<'a> {
         self.bytes.len()
     }
 
-    fn new(
+    /// A repair without operations, for `slot_count` slots of `key`.
+    pub(super) fn new(key: ItemKey<'a>, slot_count: usize) -> Self {
+        Self { key, slot_count, bytes: Vec::new(), operations: SmallVec::new() }
+    }
+
+    /// Adds the operation on `board` that `write` encodes.
+    pub(super) fn push_operation(&mut self, board: BoardId, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.bytes.len();
+        write(&mut self.bytes);
+        self.operations.push((board, start..self.bytes.len()));
+    }
+
+    /// The encoded operations, each with its board.
+    pub(super) fn list_operations(&self) -> impl Iterator<Item = (BoardId, &[u8])> {
+        self.operations.iter().map(|(board, range)| (*board, &self.bytes[range.clone()]))
+    }
+
+    fn from_boards(
         boards: &'a BoardMap,
         index: &TaskIndex,
         key: ItemKey<'a>,
         start_boards: &[BoardId],
         max_uniform_length: usize,
     ) -> Self {
-        let (mut bytes, mut ranges) = (Vec::new(), SmallVec::new());
+        let mut repair = Self::new(key, start_boards.len());
         // Unlinked slots of unknown birth may be different items, so each has a repair of its own.
         let group_length = if key.birth == Birth::Unknown { 1 } else { start_boards.len() };
         let mut repaired_boards = BTreeSet::new();
@@ -99,14 +120,12 @@ impl<'a> TaskRepair<'a> {
             // A slice has one operation per key. A slot that this skips is found again once the entry is applied.
             if operations.iter().all(|(board, _)| !repaired_boards.contains(board)) {
                 for (board, operation) in &operations {
-                    let start = bytes.len();
                     repaired_boards.insert(*board);
-                    operation.write(&mut bytes);
-                    ranges.push((*board, start..bytes.len()));
+                    repair.push_operation(*board, |bytes| operation.write(bytes));
                 }
             }
         }
-        Self { key, slot_count: start_boards.len(), bytes, operations: ranges }
+        repair
     }
 }
 
@@ -114,10 +133,8 @@ impl<'a> TaskRepair<'a> {
 pub fn join_repairs(repairs: &mut [TaskRepair<'_>]) -> Vec<(BoardId, Vec<u8>)> {
     repairs.sort_unstable_by_key(|repair| repair.key);
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    for TaskRepair { bytes, operations, .. } in repairs {
-        for (board, range) in operations {
-            slices.entry(*board).or_default().extend_from_slice(&bytes[range.clone()]);
-        }
+    for (board, operation) in repairs.iter().flat_map(TaskRepair::list_operations) {
+        slices.entry(board).or_default().extend_from_slice(operation);
     }
     slices.into_iter().collect()
 }

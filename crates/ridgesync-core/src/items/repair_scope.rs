@@ -231,7 +231,7 @@ pub(super) fn measure_register(register: &Register<'_>) -> usize {
 }
 
 /// The registers of `slot`, which is on `board`, without those that concern only that copy.
-fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = Register<'a>> {
+pub(super) fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = Register<'a>> {
     slot.content
         .convert_expiry_tombstones(board)
         .filter(|field| Target::parse(field.name).is_none() && field.name != MERGED_FIELD)

@@ -58,13 +58,15 @@ struct ClassifiedSlot<'a> {
     is_listed: bool,
 }
 
-/// What the boards of a device must not show as it is. Both lists are ascending by key.
+/// What the boards of a device must not show as it is. The public lists are ascending by key.
 #[derive(Debug, Default)]
 pub struct Inconsistencies {
     /// A slot of each task that a board would show differently after a repair.
     pub slots: Vec<(BoardId, Slot)>,
     /// Encoded operations on one slot each, which add minimum versions.
     pub operations: Vec<(BoardId, Vec<u8>)>,
+    /// On a device that lacks some boards, the changed slots that need a verdict. They can be shown without it.
+    undecided_slots: Vec<(BoardId, Slot)>,
 }
 
 impl Inconsistencies {
@@ -79,6 +81,19 @@ impl Inconsistencies {
             }
             fits
         })
+    }
+
+    /// The board and the key of each slot and operation.
+    pub(super) fn list_keys(&self) -> impl Iterator<Item = (BoardId, ItemKey<'_>)> {
+        let slots = self.slots.iter().chain(&self.undecided_slots).map(|(board, slot)| (*board, slot.key()));
+        slots.chain(self.operations.iter().map(get_target).filter_map(|(key, board)| Some((board, key?))))
+    }
+
+    /// Keeps the slots and the operations whose key satisfies `is_kept`.
+    pub(super) fn retain_keys(&mut self, is_kept: impl Fn(ItemKey<'_>) -> bool) {
+        self.slots.retain(|(_, slot)| is_kept(slot.key()));
+        self.undecided_slots.retain(|(_, slot)| is_kept(slot.key()));
+        self.operations.retain(|operation| get_target(operation).0.is_some_and(&is_kept));
     }
 
     /// Whether the boards can be shown.
@@ -119,7 +134,11 @@ impl TaskIndex {
             inconsistencies
         });
         let mut inconsistencies = Inconsistencies::default();
-        for Inconsistencies { slots, operations } in results {
+        let undecided = changed.iter().take_while(|_| !self.stores_every_board);
+        let undecided =
+            undecided.filter(|(_, board, slot)| slot.is_due() && slot.parse().needs_verdict(*board));
+        inconsistencies.undecided_slots.extend(undecided.map(|(_, board, slot)| (*board, (*slot).clone())));
+        for Inconsistencies { slots, operations, .. } in results {
             inconsistencies.slots.extend(slots);
             inconsistencies.operations.extend(operations);
         }

@@ -186,7 +186,7 @@ impl<S: Store> Replica<S> {
             let message = format!("if_match has {tag_count} tags, but ops has {operation_count} operations");
             return Err(ReplicaError::InvalidRequest(message));
         }
-        self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
+        self.run_staged(|staging, tasks| tasks.repair.publish_all_repairs(staging))?;
         for ((board, item), tag) in operations.iter().map(Operation::target).zip(tags) {
             self.staging.state.get_board(board)?.check_tag(board, item, tag)?;
         }
@@ -255,7 +255,8 @@ impl<S: Store> Replica<S> {
         }
         check_own_past(&self.staging.state)?;
         self.staging.wall_s = now.wall_s;
-        self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
+        // The transaction must follow every repair that its client has seen, on any board.
+        self.run_staged(|staging, tasks| tasks.repair.publish_all_repairs(staging))?;
         self.run_staged(|staging, tasks| tasks.future_stamps.update_bounds(staging, now.wall_s))?;
         let (mut clock, released) = (
             self.staging.state.counters().clock(),

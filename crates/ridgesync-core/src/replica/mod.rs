@@ -156,7 +156,8 @@ impl<S: Store> Replica<S> {
         result.map(drop)
     }
 
-    fn from_state(store: S, state: State, author: Author) -> Self {
+    fn from_state(store: S, mut state: State, author: Author) -> Self {
+        state.restore_repaired_boards();
         let staging = Staging::new(store, state, author);
         Self { tasks: Tasks::new(&staging.state), staging, converted_state: None, damaged: Vec::new() }
     }

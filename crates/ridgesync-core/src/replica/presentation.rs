@@ -13,7 +13,7 @@ impl<S: Store> Replica<S> {
 
     /// The active `board` as the next commit finds it.
     pub fn read_staged_board(&mut self, board: BoardId) -> Result<BoardState, ReplicaError> {
-        self.run_staged(|staging, tasks| tasks.repair.run_step(staging))?;
+        self.run_staged(|staging, tasks| tasks.repair.publish_all_repairs(staging))?;
         self.staging.state.get_board(board).cloned()
     }
 

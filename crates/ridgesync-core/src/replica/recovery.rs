@@ -27,6 +27,7 @@ impl<S: Store> Replica<S> {
     pub fn open_from_view(config: ReplicaConfig, store: S, view: &View) -> Result<Self, StoreError> {
         let mut state = view.0.move_to_empty_store(config.to_settings(), &store);
         state.complete_writer_table()?;
+        state.find_open_tasks();
         Ok(Self::from_state(store, state, Author::new(config.seed, config.lineage, config.lineage_evidence)))
     }
 

@@ -23,6 +23,7 @@ use super::peer_messages::{
     observe_request, receive_inventory, record_copies, record_first_copies, record_peer_names,
     record_stored_entries,
 };
+use super::repair_demand::DemandTracker;
 use super::serve::{OpenDownloads, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
 use super::streams::UPLOAD;
@@ -66,6 +67,7 @@ pub(super) struct Components {
     offered_boards: Option<BoardSet>,
     pub reports: ReportExchange,
     pub movers: MoverNames,
+    repair_demand: DemandTracker,
     reassembly: Reassembly,
     retired_set_count: usize,
     upload: UploadReceiver,
@@ -114,6 +116,7 @@ impl Components {
             offered_boards: None,
             reports: ReportExchange::default(),
             movers: MoverNames::default(),
+            repair_demand: DemandTracker::default(),
             reassembly,
             retired_set_count: 0,
             upload: UploadReceiver::default(),
@@ -306,6 +309,7 @@ impl Components {
             Message::Request(stream, request) => {
                 self.serving_idle_since_ms = None;
                 observe_request(stream, &request, inputs, peer, channel);
+                self.repair_demand.handle_request(&request, inputs, peer, channel);
                 self.serve.receive_request((stream, *request), inputs, peer, channel)?;
             }
             Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
@@ -401,7 +405,10 @@ impl Components {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));
             }
-            if !self.send_requests(inputs)? {
+            let is_arriving = self.fetch.describe_download(false) != Download::Idle;
+            if !self.send_requests(inputs)?
+                || self.repair_demand.poll_demand(is_arriving, inputs, &self.peer, &mut self.channel)
+            {
                 return Ok(());
             }
             self.alerts.poll_carried_scope(&self.crew, inputs, &mut self.channel);
@@ -632,6 +639,7 @@ impl Components {
             && self.alerts.is_settled(inputs)
             && self.lexicons.is_settled()
             && channel.postponed_notices.is_empty()
+            && self.repair_demand.is_settled()
             && self.movers.is_settled();
         if is_synced && self.serve.is_idle() {
             channel.send_remaining_rows(self.serve.count_served_streams(), inputs);

@@ -36,6 +36,10 @@ impl State {
     pub fn prepare_view(&mut self, store: &dyn StoreReader, converted: Option<Arc<State>>) {
         self.log.set_removal_count(store.get_removal_count());
         self.converted = converted;
+        debug_assert!(
+            self.repairs.repaired_boards().is_current(self.boards()),
+            "the derived repairs are outdated"
+        );
         let boards = self.get_client_state().select_client_boards();
         self.visibility.publish_boards(boards);
     }

@@ -103,6 +103,8 @@ define_durations! {
 define_durations! {
     /// The timers of a session as a whole.
     MeetingDurations {
+        /// A tablet leaves a repair that a peer needs to another connected holder for this long.
+        repair_delegation_timeout_ms = 3_000, 100..=10_000;
         /// A live session renews its baseline this often.
         baseline_interval_ms = 600_000, 5_000..=3_600_000;
         /// A live session records that the peer was met at most this often.

@@ -222,9 +222,10 @@ pub(crate) fn list_recorded_conflicts<'a>(
     boards: impl RangeBounds<BoardId>,
     presentation: Option<&'a dyn Presentation>,
 ) -> impl Iterator<Item = ConflictRecord<'a>> {
-    let shown = state.boards().range(boards).filter(|(board, _)| !state.hidden().contains(**board));
+    let shown =
+        state.get_repaired_boards().range(boards).filter(|(board, _)| !state.hidden().contains(**board));
     shown.flat_map(move |(&board, slots)| {
-        let mut conflicts = list_current_conflicts(state.boards(), board);
+        let mut conflicts = list_current_conflicts(state.get_repaired_boards(), board);
         if state.replica_set().closings().get_closing(board).has_edits_after_close {
             let decrypted = presentation.and_then(|presentation| presentation.get_decrypted_board(board));
             conflicts.extend(slots.list_edits_after_close(decrypted));

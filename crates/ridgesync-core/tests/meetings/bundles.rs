@@ -12,7 +12,7 @@ impl Fleet {
         names.chars().map(|name| self.boards[&name]).collect()
     }
 
-    fn export_bundle(&mut self, device: usize, boards: &str) -> Vec<u8> {
+    pub fn export_bundle(&mut self, device: usize, boards: &str) -> Vec<u8> {
         self.export_reply(device, boards, None)
     }
 
@@ -26,7 +26,7 @@ impl Fleet {
             .0
     }
 
-    fn import_bundle(&mut self, device: usize, bundle: &[u8]) -> BundleOutcome {
+    pub fn import_bundle(&mut self, device: usize, bundle: &[u8]) -> BundleOutcome {
         let replica = &mut self.replicas[device];
         let mut import = BundleImport::decode(bundle, &replica.view(), self.now).unwrap();
         apply_deliveries(replica, std::mem::take(&mut import.deliveries), self.now).unwrap();

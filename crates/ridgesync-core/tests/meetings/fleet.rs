@@ -114,6 +114,12 @@ impl Fleet {
         apply_deliveries(&mut self.replicas[receiver], vec![Delivery::Entries(entries)], self.now).unwrap();
     }
 
+    /// Has `device` append its derived repairs to its log.
+    pub fn publish_repairs(&mut self, device: usize) {
+        let demand = Delivery::RepairDemand(Default::default());
+        apply_deliveries(&mut self.replicas[device], vec![demand], self.now).unwrap();
+    }
+
     /// Gives `device` a revocation of each of `revoked`.
     pub fn revoke_devices(&mut self, device: usize, revoked: impl IntoIterator<Item = u32>) {
         let create_notice = |index| ridgesync_core::SignedNotice {

@@ -10,6 +10,7 @@ mod clocks;
 mod coalescing;
 mod compression;
 mod demands;
+mod derived_repairs;
 mod fallback;
 mod field_cases;
 mod fleet;

@@ -4,7 +4,9 @@ use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::items::{SliceOperation, list_current_conflicts, parse_slice};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{Delivery, DeviceId, Dot, Download, EntryRef, Notice, SignedNotice, Tuning, WriterId};
+use ridgesync_core::{
+    Delivery, DeviceId, Dot, Download, EntryRef, Notice, RepairDemand, SignedNotice, Tuning, WriterId,
+};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -115,7 +117,7 @@ fn a_tablet_writes_no_repair_that_the_rest_of_its_download_has() {
     report_download(&mut fleet, 0, Download::ActiveBoards);
     fleet.copy_entry(edited, 1, 0);
     fleet.copy_entry(edited, 1, 2);
-    assert!(!fleet.replicas[2].view().visible_cut().contains(edited));
+    assert_eq!(count_shown_fields(&fleet), 1);
     let cut = fleet.replicas[0].view().visible_cut().clone();
     let repair =
         cut.difference(fleet.replicas[2].view().visible_cut()).iter().find(|dot| *dot != edited).unwrap();
@@ -125,12 +127,11 @@ fn a_tablet_writes_no_repair_that_the_rest_of_its_download_has() {
 }
 
 #[test]
-fn a_conflict_waits_for_one_download_only() {
+fn a_conflict_waits_for_no_download() {
     let (mut fleet, edited) = create_stranded_edit();
     (0..2).for_each(|peer| report_download(&mut fleet, peer, Download::ActiveBoards));
     fleet.copy_entry(edited, 1, 2);
-    report_download(&mut fleet, 1, Download::Idle);
-    assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).repair_count), (1, 1));
+    assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).repair_count), (1, 0));
 }
 
 #[test]
@@ -145,25 +146,6 @@ fn a_complete_meeting_does_not_wait_for_the_download_from_another_peer() {
     fleet.run_meeting(2, archive, false);
     assert!([moved, edited].iter().all(|dot| fleet.replicas[2].view().visible_cut().contains(*dot)));
     assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).held_back_count), (1, 0));
-}
-
-#[test]
-fn a_step_that_an_entry_from_another_peer_has_released_is_not_taken_back_again() {
-    let (mut fleet, edited) = create_stranded_edit();
-    report_download(&mut fleet, 0, Download::ActiveBoards);
-    fleet.copy_entry(edited, 1, 2);
-    let later = fleet.add(1, "A");
-    fleet.copy_entry(later, 1, 2);
-    assert_eq!((count_shown_fields(&fleet), fleet.get_count(2, 'A')), (1, Some(1)));
-}
-
-#[test]
-fn a_roll_back_ends_the_wait_for_a_download() {
-    let (mut fleet, edited) = create_stranded_edit();
-    report_download(&mut fleet, 0, Download::ActiveBoards);
-    fleet.replicas[2].roll_back();
-    fleet.copy_entry(edited, 1, 2);
-    assert_eq!(count_shown_fields(&fleet), 1);
 }
 
 #[test]
@@ -268,6 +250,10 @@ fn a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting() {
     fleet.commit(3, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     fleet.run_meeting(3, 0, false);
     fleet.change_replica_set(1, "C", "");
+    // Another peer has demanded the repairs, which the tablet publishes when the archive's response ends.
+    let demand = Delivery::RepairDemand(RepairDemand { may_wait: true, ..RepairDemand::default() });
+    let deliveries = vec![Delivery::Download(DeviceId(0), Download::ActiveBoards), demand];
+    apply_deliveries(&mut fleet.replicas[1], deliveries, fleet.now).unwrap();
     fleet.run_meeting(1, 0, false);
     let status = fleet.get_status(1);
     assert_eq!((status.repair_count, status.unarchived_count), (1, 0));

@@ -239,6 +239,7 @@ fn a_task_is_not_withheld_for_a_value_that_is_written_off() {
     fleet.now.wall_s += 10;
     fleet.commit(TABLET, json!([{"op": "move", "board": x, "item": "task", "to": y}]));
     fleet.copy_entry(lost, AUTHOR, TABLET);
+    fleet.publish_repairs(TABLET);
     apply_deliveries(&mut fleet.replicas[TABLET], vec![Delivery::Damaged(lost.into())], fleet.now).unwrap();
     assert_eq!(fleet.replicas[TABLET].view().boards()[&y].pending_tasks().count(), 1);
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
@@ -648,6 +649,7 @@ fn a_snapshot_with_a_lost_version_is_not_shown_after_its_notice() {
     fleet.run_meeting(reader, ARCHIVE, false);
     move_task(&mut fleet, TABLET, 'X', 'Z');
     fleet.run_meeting(TABLET, reader, true);
+    fleet.publish_repairs(reader);
     let deliveries = fleet.replicas[reader].view().create_bootstrap(&[fleet.boards[&'Z']]);
     [TABLET, joiner].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, true));
     fleet.change_replica_set(joiner, "Z", "");

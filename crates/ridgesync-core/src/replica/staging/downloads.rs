@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crate::delivery::Download;
-use crate::{DeviceId, DotSet, Time};
+use crate::{DeviceId, DotSet, RepairDemand, Time};
 
 #[derive(Debug, Default)]
 pub struct Downloads {
@@ -11,16 +11,16 @@ pub struct Downloads {
     open: BTreeMap<DeviceId, (Download, u64)>,
     /// For each other archive, the entries of its open response, which become visible together.
     withheld: BTreeMap<DeviceId, DotSet>,
-    /// Whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
+    /// On an archive, whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
     has_caused_repair: bool,
-    /// Whether a step was taken back, and the visible cut has not caught up since. A second one could starve the cut.
-    has_undone_step: bool,
     /// Whether a response has ended, and the visible cut has not caught up since. Its steps wait for no other response.
     has_ended_response: bool,
     /// Whether a peer has served a join, and `Replica::advance` has not run out of work since.
     has_served_join: bool,
     /// On an archive, includes the repairs that it has stored in this run and does not show.
     received_repairs: DotSet,
+    /// The demands that wait for the open responses: the last for each set of peer boards.
+    repair_demands: Vec<RepairDemand>,
 }
 
 impl Downloads {
@@ -48,20 +48,20 @@ impl Downloads {
         withheld.fold(dots.clone(), |released, (_, withheld)| released.difference(withheld))
     }
 
-    /// Notes that the boards needed a repair at once.
-    pub fn record_repair(&mut self) {
+    /// Notes that an archive's boards needed a repair at once.
+    pub fn record_archive_repair(&mut self) {
         self.has_caused_repair = !self.open.is_empty();
     }
 
-    /// Whether the visible cut waits until any peer's response ends. Each step before that would repeat repairs that
+    /// Whether an archive's visible cut waits until any peer's response ends. Each step before that would repeat repairs that
     /// are still to arrive (journal/decisions/move-rules.md).
-    pub fn delays_steps(&self, now: Time) -> bool {
+    pub fn awaits_archive_repairs(&self, now: Time) -> bool {
         self.has_caused_repair && !self.has_ended_response && self.is_open(Download::Other, now)
     }
 
     /// Notes that the visible cut has every step that it can have.
     pub fn record_catch_up(&mut self) {
-        (self.has_undone_step, self.has_ended_response) = (false, false);
+        self.has_ended_response = false;
     }
 
     /// Adds `dots` to the received repairs, and removes those that are `visible`.
@@ -79,21 +79,19 @@ impl Downloads {
         self.has_caused_repair = false;
     }
 
-    /// Whether a step that needs a repair may wait until a response ends.
-    pub fn may_undo_step(&self, now: Time) -> bool {
-        !self.has_undone_step && self.is_open(Download::Other, now) && !self.has_ended_response
+    pub fn record_repair_demand(&mut self, demand: RepairDemand) {
+        self.repair_demands.retain(|other| other.peer_boards != demand.peer_boards);
+        self.repair_demands.push(demand);
+    }
+
+    pub fn take_repair_demands(&mut self) -> Vec<RepairDemand> {
+        std::mem::take(&mut self.repair_demands)
     }
 
     /// Lets joins go ahead of the open responses, while `has_served_join` is set and until those deliver more.
     pub fn release_joins(&mut self) {
         self.has_served_join = true;
         self.open.values_mut().for_each(|(download, _)| *download = Download::Other);
-    }
-
-    /// Notes that a step which needed a repair was taken back.
-    pub fn record_undone_step(&mut self) {
-        self.record_repair();
-        self.has_undone_step = true;
     }
 
     /// Notes that `Replica::advance` has run out of work.

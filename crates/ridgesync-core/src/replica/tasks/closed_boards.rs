@@ -36,7 +36,7 @@ pub fn update_closing(
 ) -> Result<(), StoreError> {
     let earlier = staging.state.replica_set().closings().get_closing(board);
     let mut closing = Closing { rule: new_rule.unwrap_or(earlier.rule), ..earlier };
-    if let Some(slots) = staging.state.boards().get(&board) {
+    if let Some(slots) = staging.state.get_repaired_boards().get(&board) {
         let was_open = staging.flushed().boards().get(&board).is_some_and(|earlier| !earlier.is_closed());
         closing = closing.follow_board(slots, was_open);
     }

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use super::repair::{ImmediateRepair, MAX_SLOT_COUNT};
 use crate::delivery::Download;
-use crate::items::{BoardMap, SlotData, Tallies, slice_item_ids};
+use crate::items::{BoardMap, OpenTask, SlotData, Tallies, slice_item_ids};
 use crate::replica::staging::Staging;
 use crate::state::{RepairEvent, State};
 use crate::store::{Store, StoreError};
 use crate::tuning::ReplicaDurations;
-use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
+use crate::{BoardId, BoardSet, DotRange, DotSet, RepairDemand, Time};
 
-/// The deadline of an archive or an author.
+/// The deadline of an archive, a gateway or an author.
 const IMMEDIATE_DEADLINE_S: u64 = 0;
 
 /// How many of each own writer's latest unarchived entries make this device an author.
@@ -23,13 +23,13 @@ const MAX_ARCHIVE_STEP_COUNT: usize = 4_096;
 /// A board and an item id.
 type SlotName = (BoardId, String);
 
-/// Repairs the due slots on `boards`, which this device is about to leave.
+/// Repairs the open tasks and the due slots on `boards`, which this device is about to leave.
 pub fn repair_boards(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
     boards: &BoardSet,
 ) -> Result<(), StoreError> {
-    repair.run_step(staging)?;
+    repair.publish_repairs(staging, |_, task| task.list_boards().any(|board| boards.contains(board)))?;
     let states = boards.iter().filter_map(|board| Some((board, staging.state.boards().get(&board)?)));
     let names: Vec<SlotName> = states
         .flat_map(|(board, state)| state.due_items().map(move |id| (board, id.to_owned())))
@@ -38,18 +38,40 @@ pub fn repair_boards(
     names.chunks(MAX_SLOT_COUNT).try_for_each(|names| repair_due_slots(staging, repair, names))
 }
 
-/// Repairs some of the slots whose deadline has passed. Returns whether there were any.
+/// Publishes the derived repairs that any of `demands` selects. Returns whether there were any.
+pub fn publish_on_demand(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    demands: &[RepairDemand],
+) -> Result<bool, StoreError> {
+    let is_selected = |task: &OpenTask, demand: &RepairDemand| {
+        let can_derive = |boards: &BoardSet| task.list_boards().all(|board| boards.contains(board));
+        !can_derive(&demand.peer_boards) && !demand.delegate_boards.iter().any(can_derive)
+    };
+    Ok(!demands.is_empty()
+        && repair
+            .publish_repairs(staging, |_, task| demands.iter().any(|demand| is_selected(task, demand)))?)
+}
+
+/// Publishes the repairs that have waited for a download, or repairs some of the slots whose deadline has passed. Returns whether
+/// there were any.
 pub fn repair_slots(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
     now: Time,
 ) -> Result<bool, StoreError> {
     repair.run_step(staging)?;
-    if !staging.writes_repairs()
+    if staging.author.is_passive()
         || staging.state.replacements().shows_written_off()
         || staging.downloads.is_open(Download::Other, now)
     {
         return Ok(false);
+    }
+    let mut demands = staging.downloads.take_repair_demands();
+    // The tablets of a gateway would each publish a repair with their next commit.
+    demands.extend(staging.state.role().is_gateway().then(RepairDemand::default));
+    if publish_on_demand(staging, repair, &demands)? {
+        return Ok(true);
     }
     schedule_repairs(staging, now)?;
     let archive_meetings =
@@ -82,7 +104,11 @@ fn repair_due_slots(
     repair: &mut ImmediateRepair,
     names: &[SlotName],
 ) -> Result<(), StoreError> {
-    let mut slots = Vec::new();
+    // The index must know the local commits too.
+    staging.invalidations.mark_inconsistencies();
+    let ids = BTreeSet::from_iter(names.iter().map(|(_, id)| id.as_bytes()));
+    repair.publish_repairs(staging, |key, _| ids.contains(key.to_item_key().id))?;
+    let (mut slots, is_gateway) = (Vec::new(), staging.state.role().is_gateway());
     for (board, id) in names {
         let named = staging
             .state
@@ -90,11 +116,9 @@ fn repair_due_slots(
             .get(board)
             .into_iter()
             .flat_map(|state| state.slots_with_id(id.as_bytes()));
-        slots.extend(named.filter(|slot| slot.is_due()).map(|slot| (*board, slot.clone())));
+        let due = named.filter(|slot| slot.is_due() && !(is_gateway && slot.key().birth.board().is_none()));
+        slots.extend(due.map(|slot| (*board, slot.clone())));
     }
-    // The index must know the local commits too.
-    staging.invalidations.mark_inconsistencies();
-    repair.run_step(staging)?;
     repair.write_repairs(staging, &slots)
 }
 
@@ -113,7 +137,9 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
     let mut authored = newly_due.clone();
     if !staging.state.role().is_archive() {
         authored.retain(|name| needs_own_repair(&staging.state, name));
-        authored = select_authored(staging, &authored)?;
+        if !staging.state.role().is_gateway() {
+            authored = select_authored(staging, &authored)?;
+        }
     }
     let durations = staging.state.settings().tuning.replica;
     for slot in newly_due {
@@ -129,9 +155,11 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
     if updates.is_empty() { Ok(()) } else { staging.record(RepairEvent::Scheduled(updates)) }
 }
 
-/// See [`SlotData::needs_verdict`].
+/// Whether a slot with `id` on `board` needs a verdict that no derived repair has. See [`SlotData::needs_verdict`].
 fn needs_verdict(state: &State, (board, id): &SlotName) -> bool {
-    state.boards()[board].slots_with_id(id.as_bytes()).any(|slot| slot.parse().needs_verdict(*board))
+    state.get_repaired_boards()[board]
+        .slots_with_id(id.as_bytes())
+        .any(|slot| slot.parse().needs_verdict(*board))
 }
 
 /// Whether no archive is known, or a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most

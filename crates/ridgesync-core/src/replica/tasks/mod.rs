@@ -160,7 +160,8 @@ impl Tasks {
         staging.invalidations.mark_inconsistencies();
         self.repair.run_step(staging)?;
         self.restoration.restore_staged_slots(staging, &mut self.repair, &mut self.move_check)?;
-        // Both can replace boards, so the labels and closings follow.
+        // Both can replace boards, so the derived repairs, the labels and the closings follow.
+        self.repair.run_step(staging)?;
         apply_board_updates(staging)?;
         follow_alert_scopes(staging)?;
         report_used_boards(staging)?;

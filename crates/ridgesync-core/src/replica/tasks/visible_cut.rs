@@ -35,21 +35,18 @@ pub struct CutExtension {
 }
 
 impl CutExtension {
-    /// Does one unit of extending the visible cut, and returns whether there was any. A tablet takes back the first step of a
-    /// download that needs a repair, and applies it with the rest, which probably has that repair (journal/decisions/move-rules.md).
+    /// Does one unit of extending the visible cut, and returns whether there was any.
     pub fn run_step(
         &mut self,
         staging: &mut Staging<impl Store>,
         repair: &mut ImmediateRepair,
         now: Time,
     ) -> Result<bool, StoreError> {
-        if staging.downloads.delays_steps(now) || self.is_merge_full(staging) {
+        if staging.downloads.awaits_archive_repairs(now) || self.is_merge_full(staging) {
             return Ok(false);
         }
-        // A repair would copy the keys and values of written-off entries, so such a step waits for the rebase.
-        let may_undo_step =
-            staging.downloads.may_undo_step(now) || staging.state.replacements().shows_written_off();
-        if staging.state.role().is_archive() || !staging.writes_repairs() || !may_undo_step {
+        // A repair would copy the keys and values of written-off entries, so a tablet's step that needs one waits for the rebase.
+        if !(staging.state.role().is_tablet() && staging.state.replacements().shows_written_off()) {
             let has_worked = self.extend_visible_cut(staging, repair, now)?;
             if !has_worked {
                 staging.downloads.record_catch_up();
@@ -66,7 +63,6 @@ impl CutExtension {
         staging.undo_events(undo_point);
         // The index must find the conflict again when the step returns.
         repair.update_index(&staging.state);
-        staging.downloads.record_undone_step();
         Ok(false)
     }
 

@@ -67,10 +67,17 @@ impl BundleError {
 }
 
 impl View {
-    /// What the replica must ingest before [`View::export_bundle`] has the names and snapshots of the boards created here.
+    /// What the replica must ingest before [`View::export_bundle`] has the names and snapshots of the boards created here, and
+    /// the derived repairs.
     pub fn prepare_bundle(&self) -> Vec<Delivery> {
         let private = self.0.directory().private_boards();
-        Vec::from_iter((!private.is_empty()).then(|| Delivery::SharedBoards(private.clone())))
+        let shared = (!private.is_empty()).then(|| Delivery::SharedBoards(private.clone()));
+        shared.into_iter().chain(self.demand_all_repairs()).collect()
+    }
+
+    /// The delivery that publishes the derived repairs, if there are any. A bundle's importer can have any boards.
+    pub(crate) fn demand_all_repairs(&self) -> Option<Delivery> {
+        (!self.0.repairs().open_tasks().is_empty()).then(|| Delivery::RepairDemand(Default::default()))
     }
 
     /// The boards of which a bundle can have a snapshot, a gateway's hidden ones included.

@@ -50,6 +50,8 @@ pub(super) struct FallbackExchange {
     restated: BTreeSet<DeviceId>,
     /// The attempts for which this session has written a bundle, or has failed to.
     answered: BTreeSet<(DeviceId, u64)>,
+    /// The attempts for which it has had the derived repairs published.
+    demanded: BTreeSet<(DeviceId, u64)>,
     /// Whether this session has brought a part of this device's own bundle.
     has_own_part: bool,
     /// The requester of the last part. The flows take turns.
@@ -289,8 +291,15 @@ impl FallbackExchange {
         let Some((key, plan)) = candidates.into_iter().find_map(find_plan) else { return false };
         let work = PendingWork { work: Work::RelayData, start_ms: inputs.now.monotonic_ms as i64 };
         if may_work && channel.permit.request_work(work) {
-            self.answered.insert(key);
-            channel.deliveries.extend(write_answer(&plan, key, inputs));
+            // The bundle is written from the next view, which has the derived repairs as entries.
+            if let Some(demand) = inputs.view.demand_all_repairs()
+                && self.demanded.insert(key)
+            {
+                channel.deliveries.push(demand);
+            } else {
+                self.answered.insert(key);
+                channel.deliveries.extend(write_answer(&plan, key, inputs));
+            }
             channel.wake_ms = inputs.now.monotonic_ms;
         }
         true

@@ -30,6 +30,8 @@ pub struct Scheduler {
 pub struct LinkState {
     pub peer: DeviceId,
     pub is_peer_archive: bool,
+    /// `None` until the peer has named its active boards.
+    pub is_peer_gateway: Option<bool>,
     pub is_uplink: bool,
     pub round_trip_ms: u64,
     /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
@@ -286,6 +288,10 @@ impl Scheduler {
             }
         }
         crew
+    }
+
+    pub fn list_links(&self) -> impl Iterator<Item = &LinkState> {
+        self.links.values()
     }
 
     pub fn has_archive_link(&self) -> bool {

@@ -44,7 +44,7 @@ pub(crate) struct Visibility {
     #[serde(skip)]
     board_heads: OrdMap<BoardId, DotSet>,
     dependencies: DotSet,
-    /// On a gateway, `dependencies` as they were before it had hidden boards. What it only relays creates none.
+    /// On a gateway, `dependencies` as they were before it had hidden boards, or after its last repair. What it only relays creates none.
     own_dependencies: Option<DotSet>,
     /// The union of the visible cuts that [`VisibilityEvent::CutLowered`] has replaced.
     cut_before_lowering: Cut,
@@ -54,7 +54,7 @@ pub(crate) struct Visibility {
     unlisted_transactions: UnlistedTransactions,
     /// The boards that this tablet has created, and that may have shown a write of another device.
     foreign_written_boards: BoardSet,
-    /// `boards` without the hidden ones, as of the last flush.
+    /// The result of [`State::select_client_boards`], as of the last flush.
     #[serde(skip)]
     client_boards: BoardMap,
     #[serde(skip)]
@@ -289,11 +289,11 @@ impl State {
         self.active().is_empty() && self.visibility.dependencies.is_empty() && self.role.is_tablet()
     }
 
-    /// The active boards without the hidden ones.
+    /// The active boards with the derived repairs, and without the hidden ones.
     pub fn select_client_boards(&self) -> BoardMap {
         let mut boards = BoardMap::new();
         if !self.active().is_subset(self.hidden()) {
-            boards = self.boards().clone();
+            boards = self.get_repaired_boards().clone();
             self.hidden().iter().for_each(|board| _ = boards.remove(&board));
         }
         boards
@@ -332,6 +332,10 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         self.visibility.dependencies = DotSet::from_prefixes([range.last_dot()]);
+        // A gateway's repair stays in the past of its device after the role has ended.
+        if let Some(own_dependencies) = &mut self.visibility.own_dependencies {
+            own_dependencies.clone_from(&self.visibility.dependencies);
+        }
         let added = self.store_commits(range);
         self.apply_entries(&added, store)
     }

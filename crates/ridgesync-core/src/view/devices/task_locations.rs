@@ -39,8 +39,8 @@ pub(super) fn locate_tasks<'a>(state: &'a State, entry: EntryRef<'_>) -> Vec<Tas
 fn follow_task<'a>(state: &'a State, written_board: BoardId, key: ItemKey<'_>) -> Option<TaskLocation<'a>> {
     let (mut board, mut visited, mut awaits_repair) = (written_board, BTreeSet::new(), false);
     while visited.insert(board) {
-        let slot = state.boards().get(&board)?.get_slot_by_key(key)?;
-        awaits_repair |= slot.is_due();
+        let slot = state.get_repaired_boards().get(&board)?.get_slot_by_key(key)?;
+        awaits_repair |= state.boards()[&board].get_slot_by_key(key)?.is_due();
         if slot.is_located() {
             let location =
                 TaskLocation { written_board, board, slot, has_moved: board != written_board, awaits_repair };

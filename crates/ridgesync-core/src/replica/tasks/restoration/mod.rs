@@ -183,7 +183,7 @@ impl SlotRestoration {
         move_check: &mut MoveCheck,
         now: Time,
     ) -> Result<bool, StoreError> {
-        let boards = staging.state.boards().clone();
+        let boards = staging.state.get_repaired_boards().clone();
         let earlier = std::mem::replace(&mut self.examined_boards, boards.clone());
         let (state, mut orphans, mut has_undecided_mark) = (&staging.state, Vec::new(), false);
         let mut undecided_tasks = BTreeSet::new();
@@ -199,6 +199,7 @@ impl SlotRestoration {
             self.queued.extend(finding.needs_log.then_some(slot_key));
         }
         if move_check.needs_log(staging, &undecided_tasks)? || has_undecided_mark {
+            repair.publish_all_repairs(staging)?;
             move_check.schedule(staging)?;
         }
         let is_behind = staging.state.lacks_archived_entries();
@@ -232,6 +233,7 @@ impl SlotRestoration {
             self.search = Some(search);
             return Ok(false);
         }
+        repair.publish_all_repairs(staging)?;
         let is_log_complete = is_log_complete(&staging.state);
         for (id, birth, board) in std::mem::take(&mut search.slots) {
             // An entry that the log lacks may have caused the conflict again.
@@ -351,7 +353,7 @@ impl SlotRestoration {
 
 /// What `slot` on `board` needs, which has changed since the boards were `earlier`.
 fn examine_slot(state: &State, earlier: &BoardMap, (board, slot): (BoardId, &Slot)) -> SlotFinding {
-    let (boards, is_archive) = (state.boards(), state.role().is_archive());
+    let (boards, is_archive) = (state.get_repaired_boards(), state.role().is_archive());
     // The empty id is that of the board's properties.
     if slot.id_bytes().is_empty() && !list_reopened_items(state, board).is_empty() {
         return SlotFinding { needs_log: true, ..SlotFinding::default() };
@@ -388,6 +390,7 @@ fn repair_orphan(
     (board, key): (BoardId, ItemKey<'_>),
     now: Time,
 ) -> Result<bool, StoreError> {
+    repair.publish_repairs(staging, |other, _| other.to_item_key() == key)?;
     let (boards, has_write_offs) =
         (staging.state.boards(), may_lack_operations(&staging.state, (board, key)));
     let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
