@@ -1,5 +1,5 @@
-"""Expected: tablets that get the same conflicts from a gateway write at most two repairs for each in all.
-Open: each tablet repairs a conflict on arrival. In the control the tablets meet the gateway one after another.
+"""Expected: a gateway and the tablets that get the same conflicts from it write at most two repairs for each in all.
+0.7.0: each tablet repairs a conflict on arrival. In the control the tablets meet the gateway one after another.
 """
 
 from support.case import IS_CONTROL, check_condition
@@ -19,7 +19,7 @@ ROUND_TRIP_S = 0.2
 
 
 def count_repairs(fleet):
-    """Brings two concurrent moves of each task to the tablets, and returns the repairs that each has written."""
+    """Brings two concurrent moves of each task to the tablets, and returns the repairs of each and of the gateway."""
     archive = fleet.add_node("archive", is_archive=True)
     boards = source, *destinations = [archive.create_board(name) for name in ("source", "left", "right")]
     archive.commit_operations(*(build_create(source, task) for task in TASKS))
@@ -30,7 +30,7 @@ def count_repairs(fleet):
     archive.kill()
     for mover, destination in zip(movers, destinations, strict=True):
         mover.commit_operations(*(build_move(source, task, destination) for task in TASKS))
-    # Neither mover gets the other's moves, and neither relay repairs.
+    # Neither mover gets the other's moves.
     complete_meeting(movers[0], gateway)
     complete_meeting(movers[1], courier)
     sync_through(gateway, *tablets, round_count=1)
@@ -39,13 +39,14 @@ def count_repairs(fleet):
         for tablet in tablets:
             complete_meeting(tablet, Proxy(gateway, round_trip_s=ROUND_TRIP_S), live=True, local=True)
     complete_meeting(courier, gateway, local=True)
+    writers = [*tablets, gateway]
     if not IS_CONTROL:
-        has_repair = wait_until(lambda: any(tablet.get_status()["repair_count"] for tablet in tablets), TIMEOUT_S)
-        assert has_repair is not None, f"no tablet has written a repair in {TIMEOUT_S} s"
+        has_repair = wait_until(lambda: any(node.get_status()["repair_count"] for node in writers), TIMEOUT_S)
+        assert has_repair is not None, f"no device has written a repair in {TIMEOUT_S} s"
     sync_through(gateway, *tablets)
     for tablet in tablets:
         assert sorted(task for board in destinations for task in tablet.read_items(board)) == sorted(TASKS)
-    return [tablet.get_status()["repair_count"] for tablet in tablets]
+    return [node.get_status()["repair_count"] for node in writers]
 
 
 for _ in range(ATTEMPT_COUNT):
@@ -53,4 +54,4 @@ for _ in range(ATTEMPT_COUNT):
     counts = count_repairs(fleet)
     fleet.close()
     assert sum(counts) >= len(TASKS), counts
-    check_condition(sum(counts) <= MAX_REPAIR_COUNT, f"for {len(TASKS)} conflicts the tablets wrote {counts} repairs")
+    check_condition(sum(counts) <= MAX_REPAIR_COUNT, f"for {len(TASKS)} conflicts the devices wrote {counts} repairs")
