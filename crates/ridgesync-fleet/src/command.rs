@@ -18,6 +18,8 @@ pub enum FleetCommand {
     PrepareCatchUp(crate::prepare::PrepareArguments),
     /// Measure the satellite catch-up and other transfers on real processes.
     Benchmark(Box<crate::benchmark::BenchmarkArguments>),
+    /// Measure the CPU time and memory with which an archive seals a scenario's epochs.
+    SealerCost(crate::prepare::SealerCostArguments),
     /// Play a scenario on the engine in virtual time, and check the promises.
     Simulate(crate::simulate::SimulateArguments),
     /// Simulate many small random scenarios with every kind of fault, and print the seeds that fail.
@@ -37,6 +39,7 @@ pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::Check(arguments) => crate::check::check_files(&arguments),
         FleetCommand::PrepareCatchUp(arguments) => crate::prepare::run_prepare_command(&arguments),
         FleetCommand::Benchmark(arguments) => crate::benchmark::run_benchmark_command(&arguments),
+        FleetCommand::SealerCost(arguments) => crate::prepare::measure_sealer_cost(&arguments),
         FleetCommand::Simulate(arguments) => crate::simulate::run_simulation(&arguments),
         FleetCommand::Campaign(arguments) => crate::simulate::run_campaign(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),

@@ -2,8 +2,9 @@
 //!
 //! From the bottom up: `chain` has the records that archives store and exchange. `sealed` is what sessions read, and `sealing`
 //! extends it by one epoch from the log. `checkpoint` is its form on disk. `shared` connects the sessions with the `sealer`,
-//! which decides whether to follow another archive's chain or to write an epoch. Tests use `check`.
+//! which decides whether to follow another archive's chain or to write an epoch, within `bounds`. Tests use `check`.
 
+mod bounds;
 mod chain;
 mod check;
 mod checkpoint;

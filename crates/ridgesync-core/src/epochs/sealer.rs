@@ -6,17 +6,14 @@
 use std::io::{self, Read};
 use std::sync::Arc;
 
+use super::bounds::{choose_next_cut, expire_versions, truncate_to_valid};
 use super::checkpoint::read_checkpoint;
-use super::sealing::{Log, SealError, find_void_dots};
+use super::sealing::{Log, SealError};
 use super::shared::SealerInbox;
-use super::{ArchiveStatus, Chain, Checkpoint, Epoch, EpochId, SealedEpochs, SharedEpochs};
-use crate::state::State;
+use super::{Chain, Checkpoint, EpochId, SealedEpochs, SharedEpochs};
 use crate::store::{StoreError, StoreReader};
 use crate::versions::EpochNumber;
-use crate::{Cut, Delivery, Time, View};
-
-/// Versions expire in this many parts of the retention period, since each expiry reads them all and needs a checkpoint.
-const EXPIRY_PART_COUNT: u64 = 8;
+use crate::{Delivery, DeviceId, Time, View};
 
 /// What one call of [`Sealer::run_step`] asks of its host.
 #[derive(Debug, Default)]
@@ -44,6 +41,8 @@ pub struct Sealer {
     shared: Arc<SharedEpochs>,
     /// `None` until the stored chain has been sealed again as far as possible.
     published: Option<SealedEpochs>,
+    /// Whether sessions get `published`. Until the sealer has first been idle it is old, and a request would wait for the rest.
+    is_serving: bool,
     adoption: Option<Adoption>,
     /// The records in the store, once they have been read.
     stored: Option<Chain>,
@@ -60,6 +59,8 @@ pub struct Sealer {
     retry_ms: u64,
     /// The monotonic time since which an epoch has been due, and none has been published.
     due_since_ms: Option<u64>,
+    /// The archives that have not written a due epoch in time, and their heads then. They count again once those have changed.
+    silent_leaders: Vec<(DeviceId, (EpochNumber, EpochId))>,
 }
 
 /// The inputs and the output of one step.
@@ -87,6 +88,7 @@ impl Sealer {
         Self {
             shared,
             published: None,
+            is_serving: false,
             adoption: None,
             stored: None,
             reload_ms: None,
@@ -96,6 +98,7 @@ impl Sealer {
             next_write_ms: 0,
             retry_ms: 0,
             due_since_ms: None,
+            silent_leaders: Vec::new(),
         }
     }
 
@@ -193,6 +196,10 @@ impl Sealer {
         if has_progress && step.output.error.is_none() {
             step.output.deadline_ms = Some(now.monotonic_ms);
         }
+        if !has_progress && !self.is_serving && self.published.is_some() {
+            self.is_serving = true;
+            self.publish_epochs();
+        }
         self.publish_flags(&mut step);
         if let Some(chain) =
             self.published.as_ref().map(SealedEpochs::get_chain).filter(|_| self.reload_ms.is_none())
@@ -214,8 +221,8 @@ impl Sealer {
         if truncate_to_valid(&mut sealed, state) {
             // If the last valid epoch has expired, the records lead to it again.
             self.adoption = Some(Adoption { target, sealed, start_ms: step.now.monotonic_ms });
-            self.published = None;
-            self.shared.publish_sealed(None);
+            (self.published, self.is_serving) = (None, false);
+            self.publish_epochs();
         }
     }
 
@@ -258,7 +265,7 @@ impl Sealer {
             target.get_record(number).map(|record| (record.id, sealed.follow_record(record, step.log)));
         let is_sealed = matches!(result, Some((_, Ok(()))));
         match result {
-            Some((_, Ok(()))) => expire_versions(sealed, step),
+            Some((_, Ok(()))) => expire_versions(sealed, step.log.state, step.now.wall_s),
             Some((id, Err(SealError::Mismatch))) => self.rejected.0.push((number, id)),
             Some((_, Err(SealError::Store(error)))) => {
                 self.adoption = Some(adoption);
@@ -287,59 +294,93 @@ impl Sealer {
     /// Writes an epoch if one is due, and no other archive is about to. Returns whether it has tried.
     fn write_due_epoch(&mut self, step: &mut Step<'_>, is_forced: bool) -> bool {
         let (Log { state, .. }, now) = (step.log, step.now);
-        let durations = state.settings().tuning.epochs;
         let Some(mut sealed) = self.published.clone() else { return false };
-        let head = sealed.get_chain().get_head();
-        let is_needed_by_peer = (step.inbox.peers.values()).any(|(peer, status)| {
-            *peer > state.device() && status.needs_epoch && status.chain.get_head() == head
-        });
-        let is_due = is_forced
-            || step.inbox.is_requested
-            || is_needed_by_peer
-            || now.wall_s.abs_diff(self.advanced_s) >= durations.idle_interval_s;
-        let Some((cut, wall_s)) = is_due.then(|| choose_next_cut(&sealed, state, now.wall_s)).flatten()
+        let next = choose_next_cut(&sealed, state, now.wall_s);
+        let Some((cut, wall_s)) = next.filter(|_| is_forced || self.is_epoch_due(sealed.get_chain(), step))
         else {
             self.due_since_ms = None;
             return false;
         };
-        let due_since_ms = *self.due_since_ms.get_or_insert(now.monotonic_ms);
-        let is_leader =
-            |status: &ArchiveStatus| status.is_ready && sealed.get_chain().contains(status.chain.get_head());
-        let awaits_peer = self.adoption.is_some()
-            || step.inbox.peers.values().any(|(peer, status)| *peer < state.device() && is_leader(status));
-        // An archive that is being refilled would write a long branch that loses.
-        let is_refilling = self.adoption.is_some() && !state.archived().is_subset(state.visible());
-        let is_past_cut = wall_s != now.wall_s;
         let is_alone = step.inbox.is_requested && step.inbox.is_alone;
         if !is_forced
-            && (is_refilling
-                || (awaits_peer && step.wait_until(due_since_ms + durations.leader_timeout_ms))
+            && (self.awaits_peer(sealed.get_chain(), step)
                 || (!is_alone && step.wait_until(self.next_write_ms)))
         {
             return false;
         }
+        let next_write_ms = now.monotonic_ms + state.settings().tuning.epochs.min_interval_ms;
         match sealed.write_epoch(cut, wall_s, step.log) {
-            Ok(()) => expire_versions(&mut sealed, step),
+            Ok(()) => expire_versions(&mut sealed, state, now.wall_s),
             Err(SealError::Store(error)) => {
                 self.postpone_reads(error, step);
                 return true;
             }
+            // The archived cut can lack the placeholder of an own entry until another device stores that.
             Err(SealError::Unavailable | SealError::Mismatch) => {
-                self.next_write_ms = now.monotonic_ms + durations.min_interval_ms;
+                self.next_write_ms = next_write_ms;
+                step.wait_until(next_write_ms);
                 return false;
             }
         }
-        if !is_past_cut {
-            self.next_write_ms = now.monotonic_ms + durations.min_interval_ms;
-        }
         self.adoption.take_if(|adoption| adoption.target.get_head() <= sealed.get_chain().get_head());
-        self.publish_sealed(sealed, if is_past_cut { 0 } else { now.wall_s });
+        if wall_s == now.wall_s {
+            self.next_write_ms = next_write_ms;
+            self.publish_sealed(sealed, wall_s);
+        } else {
+            // The epoch of the present cut is still due.
+            self.publish_sealed(sealed, 0);
+        }
         true
     }
 
+    /// Whether a request waits, here or at an archive that leaves the writing to this one, or the idle interval has passed.
+    fn is_epoch_due(&self, chain: &Chain, step: &mut Step<'_>) -> bool {
+        let (state, now) = (step.log.state, step.now);
+        let is_needed_by_peer = step.inbox.peers.values().any(|(peer, status)| {
+            *peer > state.device() && status.needs_epoch && status.chain.get_head() == chain.get_head()
+        });
+        let idle_s = now.wall_s.abs_diff(self.advanced_s);
+        let remaining_s = state.settings().tuning.epochs.idle_interval_s.saturating_sub(idle_s);
+        step.inbox.is_requested
+            || is_needed_by_peer
+            || !step.wait_until(now.monotonic_ms + 1_000 * remaining_s)
+    }
+
+    /// Whether the due epoch should come from a greater chain, or from an archive with a lower device id.
+    fn awaits_peer(&mut self, chain: &Chain, step: &mut Step<'_>) -> bool {
+        let (state, now_ms) = (step.log.state, step.now.monotonic_ms);
+        let timeout_ms = state.settings().tuning.epochs.leader_timeout_ms;
+        let due_since_ms = *self.due_since_ms.get_or_insert(now_ms);
+        // An archive that is being refilled would write a long branch that loses.
+        let is_refilling = || !state.archived().is_subset(state.visible());
+        if self
+            .adoption
+            .as_ref()
+            .is_some_and(|adoption| step.wait_until(adoption.start_ms + timeout_ms) || is_refilling())
+        {
+            return true;
+        }
+        let candidates =
+            step.inbox.peers.values().filter(|(peer, status)| *peer < state.device() && status.is_ready);
+        let heads = candidates.map(|(peer, status)| (*peer, status.chain.get_head()));
+        let leaders = Vec::from_iter(heads.filter(|(_, head)| chain.contains(*head)));
+        if leaders.iter().any(|leader| !self.silent_leaders.contains(leader))
+            && step.wait_until(due_since_ms + timeout_ms)
+        {
+            return true;
+        }
+        self.silent_leaders = leaders;
+        false
+    }
+
     fn publish_sealed(&mut self, sealed: SealedEpochs, advanced_s: u64) {
-        (self.published, self.advanced_s, self.due_since_ms) = (Some(sealed.clone()), advanced_s, None);
-        self.shared.publish_sealed(Some(sealed));
+        (self.published, self.advanced_s, self.due_since_ms) = (Some(sealed), advanced_s, None);
+        self.publish_epochs();
+    }
+
+    fn publish_epochs(&self) {
+        let chain = self.published.as_ref().map(|sealed| sealed.get_chain().clone()).unwrap_or_default();
+        self.shared.publish_epochs(chain, self.published.clone().filter(|_| self.is_serving));
     }
 
     fn publish_flags(&self, step: &mut Step<'_>) {
@@ -357,60 +398,5 @@ impl Sealer {
 
     fn is_rejected(&self, chain: &Chain) -> bool {
         self.rejected.0.iter().any(|epoch| chain.contains(*epoch))
-    }
-}
-
-/// Removes the epochs that `state` contradicts, and returns whether there were any.
-fn truncate_to_valid(sealed: &mut SealedEpochs, state: &State) -> bool {
-    match sealed.find_latest_valid(state) {
-        Some(number) if number == sealed.get_latest().number() => return false,
-        Some(number) => sealed.truncate_after(number),
-        None => *sealed = SealedEpochs::default(),
-    }
-    true
-}
-
-/// The cut and the time of the epoch that follows `sealed`, unless it would change nothing.
-///
-/// After a long time without epochs, the retention checkpoints come first. A tablet then finds an epoch near its own cut.
-fn choose_next_cut(sealed: &SealedEpochs, state: &State, wall_s: u64) -> Option<(Cut, u64)> {
-    let (latest_cut, archived) = (&sealed.get_frontier().cut, state.find_evictable());
-    let is_unsealed = |(date_s, cut): &&(u64, Cut)| {
-        *date_s < wall_s
-            && latest_cut.is_subset(cut)
-            && cut != latest_cut
-            && cut.is_subset(&archived)
-            && *cut != archived
-    };
-    if let Some((date_s, cut)) = state.retention().checkpoints().iter().find(is_unsealed) {
-        return Some((cut.clone(), *date_s));
-    }
-    let has_changed = !archived.is_subset(latest_cut)
-        || find_void_dots(state, latest_cut) != sealed.get_latest().exclusions().void_dots;
-    has_changed.then(|| (archived.join(latest_cut), wall_s))
-}
-
-/// Drops the versions of the epochs before the retention period, and the oldest others while they exceed their memory.
-fn expire_versions(sealed: &mut SealedEpochs, step: &Step<'_>) {
-    let settings = step.log.state.settings();
-    // A start seals old epochs, and expires their versions as it did the first time.
-    let now_s = step.now.wall_s.min(sealed.get_latest().wall_s());
-    let is_older = |epoch: &Epoch, age_s: u64| epoch.wall_s().abs_diff(now_s) > age_s;
-    let first = sealed.get_first();
-    let (mut number, part_s) = (first.number(), settings.retention_s / EXPIRY_PART_COUNT);
-    if is_older(first, settings.retention_s.saturating_add(part_s)) {
-        let aged = sealed.list_epochs().take_while(|epoch| is_older(epoch, settings.retention_s));
-        number = aged.filter(|epoch| epoch.has_full_frontier()).last().map_or(number, Epoch::number);
-    }
-    if sealed.get_latest().has_full_frontier()
-        && sealed.count_history_bytes() > settings.tuning.max_version_bytes
-    {
-        let min_number = number + (sealed.get_latest().number() - number).div_ceil(EXPIRY_PART_COUNT);
-        let later =
-            sealed.list_epochs().find(|epoch| epoch.number() >= min_number && epoch.has_full_frontier());
-        number = later.map_or(number, Epoch::number);
-    }
-    if number > first.number() {
-        sealed.expire_before(number);
     }
 }

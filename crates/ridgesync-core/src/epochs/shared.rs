@@ -67,7 +67,7 @@ impl SharedEpochs {
     /// Also withdraws what an earlier sealer has published.
     pub fn set_host(&self, wake_sealer: Arc<dyn Fn() + Send + Sync>) {
         self.lock_values().wake_sealer = Some(wake_sealer);
-        self.publish_sealed(None);
+        self.publish_epochs(Chain::default(), None);
         self.publish_flags(false, false);
     }
 
@@ -100,9 +100,9 @@ impl SharedEpochs {
     }
 
     /// Each waiting session is polled again, and repeats its request unless `sealed` has its entries.
-    pub(super) fn publish_sealed(&self, sealed: Option<SealedEpochs>) {
+    pub(super) fn publish_epochs(&self, chain: Chain, sealed: Option<SealedEpochs>) {
         let mut values = self.lock_values();
-        values.status.chain = sealed.as_ref().map(|sealed| sealed.get_chain().clone()).unwrap_or_default();
+        values.status.chain = chain;
         values.inbox.is_requested = false;
         let previous = std::mem::replace(&mut values.sealed, sealed);
         // Freeing the replaced versions takes time.

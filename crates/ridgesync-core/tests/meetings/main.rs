@@ -11,6 +11,7 @@ mod coalescing;
 mod compression;
 mod demands;
 mod derived_repairs;
+mod epochs;
 mod fallback;
 mod field_cases;
 mod fleet;

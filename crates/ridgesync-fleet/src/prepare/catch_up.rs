@@ -383,7 +383,7 @@ fn find_tablets(scenario: &Scenario, names: &[String]) -> Result<Vec<usize>> {
 }
 
 /// Commits the transactions of `device` within `period_s`. Refused ones are skipped.
-fn commit_alone<S: Store>(
+pub(super) fn commit_alone<S: Store>(
     scenario: &Scenario,
     initial: &InitialBoards,
     device: usize,

@@ -5,6 +5,7 @@ mod connected;
 mod dependencies;
 mod devices;
 mod initial;
+mod sealer_cost;
 
 pub use catch_up::{
     ARCHIVE_NAME, CatchUpPeriod, FLEET_NAME, GATEWAY_NAME, Participants, PrepareArguments,
@@ -13,3 +14,4 @@ pub use catch_up::{
 pub use connected::ConnectedFleet;
 pub use devices::prepare_devices;
 pub use initial::InitialBoards;
+pub use sealer_cost::{SealerCostArguments, measure_sealer_cost};

@@ -34,6 +34,7 @@ use parking_lot::Mutex;
 pub use arguments::{RunArguments, ShardArguments};
 pub(crate) use cores::list_allowed_cores;
 pub(crate) use interrupts::create_temporary_directory;
+pub(crate) use process::read_cpu_time;
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
 pub(crate) use set_up::derive_authority_seed;

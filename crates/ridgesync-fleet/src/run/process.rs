@@ -219,7 +219,7 @@ fn spawn_dependent_child(mut command: Command) -> io::Result<Child> {
 
 /// The CPU clock of a process. `/proc` has it only in steps of 10 ms, which is a seventh of a tablet's start.
 #[cfg(target_os = "linux")]
-fn read_cpu_time(process_id: u32) -> Option<Duration> {
+pub(crate) fn read_cpu_time(process_id: u32) -> Option<Duration> {
     let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
     // SAFETY: both calls only write to the variables that they are given.
     let is_read = unsafe {
@@ -230,7 +230,7 @@ fn read_cpu_time(process_id: u32) -> Option<Duration> {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_cpu_time(_process_id: u32) -> Option<Duration> {
+pub(crate) fn read_cpu_time(_process_id: u32) -> Option<Duration> {
     None
 }
 

@@ -15,6 +15,9 @@ use super::time::{Micros, NEVER};
 /// A larger fleet is not checked, since each check reads all boards.
 const MAX_CHECKED_BOARD_COUNT: usize = 500;
 
+/// Twice the longest idle interval, since a clock that is set back can repeat it, and a minute for the other timers.
+const MAX_EPOCH_DELAY_MS: u64 = (2 * 3_600 + 60) * 1_000;
+
 /// For each epoch that any archive has sealed, hashes of its cut and of its join; and for each pair of epochs, of their delta.
 pub type EpochHashes = BTreeMap<(Option<EpochId>, EpochId), (u128, u64)>;
 
@@ -29,6 +32,8 @@ pub struct SealerHost {
     /// The file, which also outlasts a restore or a wipe.
     checkpoint: Option<Vec<u8>>,
     checked_id: Option<EpochId>,
+    /// The latest epoch, and the monotonic time since which it has lacked an archived entry while the process ran.
+    outdated: Option<(EpochId, u64)>,
 }
 
 impl SealerHost {
@@ -58,6 +63,8 @@ impl SealerHost {
         {
             return deliveries;
         }
+        // The process was paused.
+        self.outdated.take_if(|_| self.deadline_ms.is_some_and(|deadline_ms| now.monotonic_ms > deadline_ms));
         let sealer = self.sealer.get_or_insert_with(|| {
             let is_woken = self.is_woken.clone();
             let mut sealer = hub.create_sealer(move || is_woken.store(true, Ordering::Relaxed));
@@ -70,6 +77,29 @@ impl SealerHost {
             checkpoint.write(self.checkpoint.insert(Vec::new())).expect("writing to a vector cannot fail");
         }
         deliveries
+    }
+
+    /// Checks that a further epoch follows the archiving of an entry in time.
+    pub fn check_progress(
+        &mut self,
+        hub: &Hub,
+        &Context { view, now, .. }: &Context<'_>,
+    ) -> Result<(), String> {
+        let Some(sealed) = hub.get_sealed_epochs() else { return Ok(()) };
+        let (latest, archived) = (sealed.get_latest(), view.visible_cut().intersection(view.archived_cut()));
+        self.outdated.take_if(|(id, _)| *id != latest.id());
+        if archived.is_subset(&sealed.compute_cut(latest)) {
+            self.outdated = None;
+        } else if now.monotonic_ms
+            > self.outdated.get_or_insert((latest.id(), now.monotonic_ms)).1 + MAX_EPOCH_DELAY_MS
+        {
+            self.outdated = None;
+            return Err(format!(
+                "no epoch has followed epoch {} for {MAX_EPOCH_DELAY_MS} ms",
+                latest.number()
+            ));
+        }
+        Ok(())
     }
 
     /// Checks the epochs of `hub` against the last step's view, and against those of all archives in `hashes`.

@@ -335,6 +335,17 @@ fn a_share_of_the_campaign_with_alerts_passes() {
 }
 
 #[test]
+fn a_share_of_the_campaign_with_epochs_passes() {
+    // In seed 35, a full disk once made the sealer deliver its records without a pause.
+    (0..40).into_par_iter().for_each(|seed: u64| {
+        let kind = if seed.is_multiple_of(4) { TinyKind::Seasons } else { TinyKind::Direct };
+        let options =
+            SimulationOptions { uses_epochs: true, retry_count: 2, ..campaign::draw_options(seed, kind) };
+        campaign::check_options(kind, &options).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    });
+}
+
+#[test]
 fn a_share_of_the_campaign_with_idle_days_passes() {
     for seed in 0..20 {
         campaign::check_seed(seed, TinyKind::Seasons, 0)

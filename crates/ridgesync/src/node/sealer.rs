@@ -15,7 +15,7 @@ use crate::epochs::{Cancellable, CheckpointFile};
 /// A new view causes a step at most this often.
 const MIN_VIEW_INTERVAL: Duration = Duration::from_millis(10);
 
-/// The longest wait between two steps. An epoch becomes due by the wall clock, without any event.
+/// The longest wait between two steps. A jump of the wall clock makes an epoch due, without any event.
 const MAX_STEP_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Takes the sealer from the sessions, so call it before the first one starts. The returned task runs it.
@@ -92,7 +92,7 @@ async fn run_sealer(
             .map_or(MAX_STEP_INTERVAL, |ms| Duration::from_millis(ms.saturating_sub(now_ms)));
         if !delay.is_zero() {
             tokio::select! {
-                () = sleep(delay) => {}
+                () = sleep(delay.min(MAX_STEP_INTERVAL)) => {}
                 () = wakeups.notified() => {}
                 Ok(()) = async { sleep(MIN_VIEW_INTERVAL).await; states.changed().await } => {}
             }

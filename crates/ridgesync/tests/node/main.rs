@@ -5,6 +5,7 @@ mod attachments;
 mod board_mirror;
 mod couriers;
 mod damage;
+mod epochs;
 mod identity;
 mod lifecycle;
 mod links;
