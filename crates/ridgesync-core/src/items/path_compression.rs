@@ -134,6 +134,37 @@ impl<'a> SlotData<'a> {
         is_compressible
     }
 
+    /// Removes the key of `board`, which holds this slot. That matters only while it wins, or if it has a verdict.
+    #[inline]
+    pub(crate) fn remove_arrival_key(&mut self, board: BoardId) {
+        if self.locations.len() > 1 && !self.is_located(board) && !self.lost_moves.has_verdict(board) {
+            self.locations.retain(|key| key.board != Some(board));
+        }
+    }
+
+    /// Whether this slot on `board` is a forwarding record that [`SlotData::copy_compressed`] can replace. `last` is a later
+    /// slot of its task, on `last_board`.
+    pub(crate) fn can_copy_compressed(&self, board: BoardId, (last_board, last): (BoardId, &Self)) -> bool {
+        let (Some(departure), Some(key)) = (self.location(), last.location()) else { return false };
+        matches!(self.birth, Birth::Task { .. })
+            && (self.content.fields.is_empty() && self.counters.is_empty())
+            && [departure, key].iter().all(|key| key.board.is_some_and(|to| to != board))
+            && departure.rank() <= key.rank()
+            && self.incarnation == last.incarnation
+            && self.content.created.is_same_version(&last.content.created)
+            && (self.is_regular() && last.is_regular())
+            && last.content.registers(last_board).all(|field| Some(field.address.board) == key.board)
+            && self.is_covered_by(&last.content, last_board)
+    }
+
+    /// Makes this slot a compressed record with the winning key and the field stamps of `last`, which is on `last_board`.
+    pub(crate) fn copy_compressed(&mut self, last_board: BoardId, last: &Self) {
+        (self.is_due, self.is_compressed, self.incarnation) = (false, true, last.incarnation);
+        (self.locations, self.content) =
+            (last.location().into_iter().collect(), last.content.without_values(last_board));
+        (self.lost_moves, self.counters) = Default::default();
+    }
+
     /// Whether the slot has no trace of a conflict, and no reserved field.
     fn is_regular(&self) -> bool {
         !self.is_due

@@ -123,7 +123,7 @@ impl Slot {
     }
 
     #[inline]
-    pub(super) fn parse_into<'a>(&'a self, data: &mut SlotData<'a>) {
+    pub(crate) fn parse_into<'a>(&'a self, data: &mut SlotData<'a>) {
         data.read_in_place(&mut Reader::new(&self.0))
             .expect("a Slot is written by SlotData or checked by from_bytes");
     }
@@ -232,6 +232,14 @@ impl Slot {
         Some(
             (0..reader.read_varint().ok()?).map_while(move |_| StampedField::read(created, &mut reader).ok()),
         )
+    }
+
+    /// The create stamp, without parsing the rest.
+    #[inline]
+    pub(crate) fn read_created(&self) -> Stamp {
+        let mut reader = Reader::new(&self.0);
+        let _incarnation = read_head(&mut reader).and_then(|_| reader.read_varint());
+        read_stamp(&mut reader, Stamp::ZERO).unwrap_or_default()
     }
 
     /// The tallies, without parsing the rest.

@@ -131,6 +131,12 @@ impl Stamp {
         (self, self.dot())
     }
 
+    /// Whether both have the same time and the same dot.
+    #[inline]
+    pub(crate) fn is_same_version(&self, other: &Self) -> bool {
+        self == other && self.dot == other.dot
+    }
+
     /// The later stamp, or of equal ones that with the greater dot.
     #[inline]
     pub(crate) fn max_version(self, other: Self) -> Self {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::EpochNumber;
 use super::checksum::compute_slot_checksum;
+use crate::codec::delta::SlotClass;
 use crate::items::{BoardState, ItemKey, Slot};
 
 /// The slots in one chunk. An append to a shared board copies only the last chunk.
@@ -30,6 +31,7 @@ struct Contents {
 /// The versions of one key.
 #[derive(Clone, Copy)]
 pub(super) struct Row {
+    pub key_hash: u64,
     latest: Version,
 }
 
@@ -43,6 +45,7 @@ pub(super) struct Version {
     slot_index: u32,
     /// An index into [`Contents::earlier`], or [`NO_VERSION`].
     previous: u32,
+    pub class: SlotClass,
     pub is_tombstone: bool,
 }
 
@@ -82,11 +85,12 @@ impl BoardVersions {
                     (None, replaced) => replaced.expect("a removed slot has a row").slot_index,
                 },
                 previous: replaced.map_or(NO_VERSION, |version| contents.push_earlier(version)),
+                class: new.map_or(SlotClass::Hidden, SlotClass::from_slot),
                 is_tombstone: new.is_none(),
             };
             match position {
                 Ok(_) => contents.rows[index].latest = latest,
-                Err(_) => new_rows.push((index, Row { latest })),
+                Err(_) => new_rows.push((index, Row { key_hash: key.compute_hash(), latest })),
             }
             (start, version_count) = (index, version_count + 1);
         }
@@ -104,6 +108,12 @@ impl BoardVersions {
     #[inline]
     pub(super) fn find_version<'a>(&'a self, row: &'a Row, epoch: EpochNumber) -> Option<&'a Version> {
         self.list_versions(row).find(|version| version.epoch <= epoch)
+    }
+
+    /// The version of `row` that `epoch` has, unless that is a tombstone.
+    #[inline]
+    pub(super) fn find_slot<'a>(&'a self, row: &'a Row, epoch: EpochNumber) -> Option<&'a Version> {
+        self.find_version(row, epoch).filter(|version| !version.is_tombstone)
     }
 
     /// The slot of `version`, or the one that it has removed.
@@ -152,7 +162,7 @@ impl BoardVersions {
                 latest = Some(Version { slot_index, previous, ..*version });
                 contents.last_epoch = contents.last_epoch.max(version.epoch);
             }
-            contents.rows.extend(latest.map(|latest| Row { latest }));
+            contents.rows.extend(latest.map(|latest| Row { latest, ..*row }));
         }
         Self(Arc::new(contents))
     }
@@ -179,7 +189,7 @@ impl BoardVersions {
     ) -> impl Iterator<Item = &'a Version> {
         let later =
             self.list_versions(row).filter(move |version| version.epoch > first && version.epoch <= last);
-        later.chain(self.find_version(row, first).filter(|version| !version.is_tombstone))
+        later.chain(self.find_slot(row, first))
     }
 }
 

@@ -2,16 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::compact::decode_body;
 use super::plain::decode_plain_delta;
 use crate::codec::Lexicon;
+use crate::codec::delta::DeltaModels;
 use crate::items::{Birth, BoardMap, BoardState, ItemKey, Slot};
 use crate::{BoardId, DecodeError, DotSet};
 
 /// A limit on the decoded bytes of one delta that admits the join of 7 million slots.
 pub const MAX_DELTA_LENGTH: usize = 1 << 30;
-
-/// What a slot or a tombstone counts toward the decoded length of a delta, besides its bytes.
-pub(super) const SLOT_OVERHEAD: usize = 64;
 
 /// What the receiver of a delta has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,20 +86,37 @@ pub enum DeltaError {
 
 /// The boards that the delta `bytes` changes, ascending. All are in the scope of `context`, and their slots are valid.
 ///
-/// Only a compact delta in [`DeltaMode::Base`] reads `base`, in which a missing board is empty. It fails if the slots, each
-/// with 64 bytes more, would exceed `max_length`.
+/// Only a compact delta in [`DeltaMode::Base`] reads `base`, in which a missing board is empty. It fails if the decoded
+/// length would exceed `max_length`. That counts each slot with 64 bytes more, and in the compact format also the records and
+/// values from which the slots are built, which about doubles it.
 pub fn decode_delta(
     context: &DeltaContext<'_>,
     bytes: &[u8],
-    _base: &BoardMap,
+    base: &BoardMap,
     max_length: usize,
 ) -> Result<Vec<BoardChanges>, DeltaError> {
-    let changes = decode_plain_delta(bytes, max_length)?;
+    let changes = match context.get_models() {
+        Some(models) => decode_body((context, models), bytes, base, max_length)?,
+        None => decode_plain_delta(bytes, max_length)?.0,
+    };
     if !changes.is_sorted_by(|left, right| left.board < right.board) {
         return Err(DecodeError::Malformed("the boards of a delta are not ascending").into());
     }
     changes.iter().try_for_each(|changes| changes.validate(context))?;
     Ok(changes)
+}
+
+impl<'a> DeltaContext<'a> {
+    /// Whether a delta can refer to the receiver's slots on `board`.
+    pub(super) fn has_base(&self, board: BoardId) -> bool {
+        self.mode == DeltaMode::Base && self.boards_without_base.binary_search(&board).is_err()
+    }
+
+    /// The input of the models, or `None` for the plain format.
+    pub(super) fn get_models(&self) -> Option<DeltaModels<'a>> {
+        let DeltaFormat::Compact { cut, lexicon, compresses_paths } = self.format else { return None };
+        Some(DeltaModels { boards: self.boards, cut, lexicon, compresses_paths })
+    }
 }
 
 impl BoardChanges {

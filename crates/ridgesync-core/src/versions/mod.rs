@@ -5,9 +5,11 @@
 
 mod board_versions;
 mod checksum;
+mod compact;
 mod delta;
 mod installation;
 mod plain;
+mod planning;
 mod store;
 #[cfg(test)]
 mod tests;

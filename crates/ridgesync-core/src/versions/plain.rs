@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use super::delta::SLOT_OVERHEAD;
 use super::{BoardChanges, OwnedKey};
 use crate::codec::decompress_up_to;
+use crate::codec::delta::SLOT_OVERHEAD;
 use crate::items::Slot;
 use crate::types::prefetch::{PREFETCH_COUNT, prefetch_bytes};
 use crate::types::serialization::serialize;
@@ -38,8 +38,11 @@ fn compress_changes(changes: &[BoardChanges]) -> std::io::Result<Vec<u8>> {
     encoder.finish()
 }
 
-/// Reverses [`encode_plain_delta`]. It validates each slot, but not the order of slots and boards.
-pub(super) fn decode_plain_delta(bytes: &[u8], max_length: usize) -> Result<Vec<BoardChanges>, DecodeError> {
+/// Reverses [`encode_plain_delta`], and also returns the decoded length. It validates each slot, but not the order of slots and boards.
+pub(super) fn decode_plain_delta(
+    bytes: &[u8],
+    max_length: usize,
+) -> Result<(Vec<BoardChanges>, usize), DecodeError> {
     let plain = decompress_up_to(bytes, max_length).filter(|_| !bytes.is_empty());
     let plain = plain.ok_or(DecodeError::Malformed("a plain delta is damaged or exceeds max_length"))?;
     let (mut reader, mut all_changes, mut length) = (Reader::new(&plain), Vec::new(), 0usize);
@@ -63,5 +66,5 @@ pub(super) fn decode_plain_delta(bytes: &[u8], max_length: usize) -> Result<Vec<
         }
         all_changes.push(changes);
     }
-    Ok(all_changes)
+    Ok((all_changes, length))
 }

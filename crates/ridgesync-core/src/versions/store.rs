@@ -1,10 +1,14 @@
 //! The versions of all boards over a range of epochs.
 
 use std::ops::RangeInclusive;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use super::checksum::finish_board_checksum;
+use super::compact::{encode_modelled, encode_unmodelled};
+use super::planning::plan_delta;
 use super::{BoardChanges, BoardVersions, DeltaContext, DeltaMode, EpochNumber, encode_plain_delta};
 use crate::BoardId;
+use crate::codec::{ColumnBits, Lexicon, RetainedTable};
 use crate::items::BoardState;
 
 /// The slots of every board at each of a range of epochs. Cloning takes constant time, and a clone never changes.
@@ -12,6 +16,8 @@ use crate::items::BoardState;
 pub struct VersionStore {
     boards: imbl::OrdMap<BoardId, BoardVersions>,
     epochs: Option<RangeInclusive<EpochNumber>>,
+    /// That of the last lexicon with which any clone has assembled a delta.
+    lexicon_table: Arc<Mutex<Option<RetainedTable>>>,
 }
 
 /// A [`VersionStore`] lacks the epochs of a request.
@@ -121,14 +127,32 @@ impl VersionStore {
         from: EpochNumber,
         to: EpochNumber,
     ) -> Result<Vec<u8>, UnknownEpoch> {
+        self.assemble_delta_with_accounts(context, (from, to), None)
+    }
+
+    /// Like [`VersionStore::assemble_delta`]. It adds the bits of each column of the compact format to `bits`.
+    pub fn assemble_delta_with_accounts(
+        &self,
+        context: &DeltaContext<'_>,
+        (from, to): (EpochNumber, EpochNumber),
+        bits: Option<&mut ColumnBits>,
+    ) -> Result<Vec<u8>, UnknownEpoch> {
         assert!(context.boards.is_sorted_by(|left, right| left < right), "context.boards is not ascending");
         let start = (context.mode != DeltaMode::Join).then_some(from);
         let first = start.unwrap_or(to);
         if !self.get_epochs().is_some_and(|epochs| [*epochs.start(), first, to, *epochs.end()].is_sorted()) {
             return Err(UnknownEpoch { from: first, to, stored: self.get_epochs() });
         }
-        let changes = Vec::from_iter(context.boards.iter().map(|&board| self.list_changes(board, start, to)));
-        Ok(encode_plain_delta(&changes))
+        let list_changes =
+            || Vec::from_iter(context.boards.iter().map(|&board| self.list_changes(board, start, to)));
+        let Some(models) = context.get_models() else { return Ok(encode_plain_delta(&list_changes())) };
+        if let Some(table) = models.lexicon.map(Lexicon::retain_table) {
+            *self.lexicon_table.lock().unwrap_or_else(PoisonError::into_inner) = Some(table);
+        }
+        let boards = Vec::from_iter(context.boards.iter().map(|&board| self.get_board(board)));
+        let (plan, tombstones) = plan_delta(context, &boards, (start, to));
+        Ok(encode_modelled(&plan, &tombstones, models, bits)
+            .unwrap_or_else(|| encode_unmodelled(&list_changes())))
     }
 
     /// What the epochs after `from` and up to `to` have changed on `board`. Without `from`, that is every slot.

@@ -50,6 +50,11 @@ struct Contents {
     table: Mutex<Weak<WordTable>>,
 }
 
+/// Keeps the table of a lexicon's words in memory, which takes longer to build than a delta takes to assemble.
+pub(crate) struct RetainedTable(
+    #[expect(dead_code, reason = "only the reference count matters")] Arc<WordTable>,
+);
+
 impl Lexicon {
     /// The lexicon of `manifest` with those of `parts` that precede the first invalid one.
     pub fn new(mut manifest: LexiconManifest, parts: impl IntoIterator<Item = Bytes>) -> Self {
@@ -95,6 +100,10 @@ impl Lexicon {
     pub fn append_part(&self, part: Bytes) -> Option<Self> {
         let longer = Self::new(self.manifest().clone(), self.parts().iter().cloned().chain([part]));
         (longer.part_count > self.part_count).then_some(longer)
+    }
+
+    pub(crate) fn retain_table(&self) -> RetainedTable {
+        RetainedTable(self.load_table())
     }
 
     fn load_table(&self) -> Arc<WordTable> {

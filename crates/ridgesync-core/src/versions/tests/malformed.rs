@@ -1,9 +1,11 @@
 //! Deltas that no store would assemble.
 
-use super::chain::Chain;
+use super::chain::{Chain, MODES};
 use crate::codec::tests::history::get_case_count;
 use crate::codec::tests::malformed::mutate_bytes;
-use crate::items::BoardMap;
+use crate::codec::{TrainingLimits, train_lexicon};
+use crate::items::{BoardMap, Slot};
+use crate::versions::compact::compute_body_checksum;
 use crate::versions::{
     BoardChanges, DeltaContext, DeltaFormat, DeltaMode, MAX_DELTA_LENGTH, decode_delta, encode_plain_delta,
 };
@@ -25,6 +27,51 @@ fn changed_bytes_give_an_error_or_the_same_slots() {
             }
         }
     }
+}
+
+#[test]
+fn changed_bytes_with_a_valid_checksum_give_an_error_or_valid_slots_within_max_length() {
+    const MAX_LENGTH: usize = 1 << 20;
+    for seed in 0..get_case_count(40) {
+        println!("seed {seed}");
+        let mut chain = Chain::generate(seed, true);
+        let request = chain.draw_request();
+        let base = chain.get_boards(request.from).clone();
+        for context in MODES.map(|mode| request.create_context(mode, true)) {
+            let bytes = chain.store.assemble_delta(&context, request.from, request.to).unwrap();
+            for _ in 0..100 {
+                let mut bytes = mutate_bytes(&bytes[..bytes.len() - 4], &mut chain.history.rng);
+                bytes.extend(compute_body_checksum(&bytes, context.get_models().unwrap()));
+                let changes = decode_delta(&context, &bytes, &base, MAX_LENGTH).unwrap_or_default();
+                let slots = changes.iter().flat_map(|changes| &changes.slots).map(Slot::as_bytes);
+                assert!(slots.clone().all(|bytes| Slot::from_bytes(bytes).is_ok()));
+                assert!(slots.map(<[u8]>::len).sum::<usize>() <= MAX_LENGTH);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_compact_delta_is_refused_with_another_cut_scope_or_lexicon() {
+    let mut chain = Chain::generate(2, false);
+    let (request, last) = (chain.draw_request(), chain.epochs.len() as u64 - 1);
+    let limits = TrainingLimits { min_token_count: 0, part_word_count: 3 };
+    let lexicon = train_lexicon(chain.get_boards(last).values().cloned(), None, limits).unwrap();
+    let create_context = |boards, cut, lexicon| {
+        let format = DeltaFormat::Compact { cut, lexicon, compresses_paths: true };
+        DeltaContext { boards, format, ..request.create_context(DeltaMode::Join, true) }
+    };
+    let (scope, cut, shorter) =
+        (&chain.history.boards[..], &chain.epochs[last as usize].0, lexicon.truncate_parts(1));
+    let bytes = chain.store.assemble_delta(&create_context(scope, cut, Some(&lexicon)), 0, last).unwrap();
+    let is_accepted = |context| decode_delta(&context, &bytes, &BoardMap::new(), MAX_DELTA_LENGTH).is_ok();
+    assert!(is_accepted(create_context(scope, cut, Some(&lexicon))));
+    assert!(!is_accepted(create_context(&scope[1..], cut, Some(&lexicon))));
+    assert!(!is_accepted(create_context(scope, &chain.epochs[1].0, Some(&lexicon))));
+    assert!(
+        !is_accepted(create_context(scope, cut, Some(&shorter)))
+            && !is_accepted(create_context(scope, cut, None))
+    );
 }
 
 #[test]
