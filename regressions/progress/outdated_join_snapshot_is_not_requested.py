@@ -1,5 +1,5 @@
 """Expected: the round trip that brings a stale tablet's boards also brings the board that it joins (R10).
-Open: its request omits a joining board of which it has any snapshot, even one that no history can complete.
+0.7.0: its request omits a joining board of which it has any snapshot, even one that no history can complete.
 In the control the tablet has no snapshot of that board.
 """
 

@@ -1,6 +1,6 @@
 # A stale tablet does not ask for a board that it joined
 
-**Open.** Found by the audit's campaign `gateways` from 0.4.0, [once in 25 runs](../../decisions/upgrade-audits.md#an-open-join-after-four-round-trips). Release 0.6.0 has it too.
+**Fixed in 0.8.** Found by the audit's campaign `gateways` from 0.4.0, [once in 25 runs](../../decisions/upgrade-audits.md#an-open-join-after-four-round-trips). Release 0.6.0 has it too.
 
 **How it showed.** A tablet behind a relay and a courier became current twice in four round trips, and still joined a board of 2 kB.
 
@@ -12,4 +12,10 @@ This one had 174 of 1,534 archived entries, and no relay had the history between
 **It was undone.** A tester showed that the relay then copies the tablet's own outdated snapshots, and replaces them repeatedly over its uplink. The active boards were current after 13 round trips and 740 kB, instead of 1 and 291 kB.
 The old bug costs a join one round trip.
 
-**Tests.** `progress/outdated_join_snapshot_is_not_requested`, an expected failure. `progress/outdated_join_snapshots_keep_tablet_stale` fails with the attempt.
+**Fix.** The attempt, and on an uplink a gateway asks first for the requested boards that no device joins. The active boards had waited behind the joining ones, which a stale tablet cannot show anyway.
+
+Withholding the outdated snapshots from relays was tried first, and did not help: the relay had copied them in the meeting in which the tablet became stale.
+
+**Cost.** Relays carry the joining boards during the rebase. With short windows, replacing a copied snapshot still brings one board in each window, where a first download brings 1.4.
+
+**Tests.** `progress/outdated_join_snapshot_is_not_requested`, and `progress/outdated_join_snapshots_keep_tablet_stale`, which fails with the attempt alone.

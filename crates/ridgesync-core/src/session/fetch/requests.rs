@@ -312,6 +312,9 @@ fn request_own_snapshots(context: &RequestContext<'_>, boards: BoardSet) -> Opti
     }
     // A gateway asks first for the boards that a device waits for, and for their gaps.
     let requested = boards.intersection(&state.relay().neighborhood().collect_requested_boards());
+    // An uplink's window can be short, and a stale tablet shows no joined board before its rebase.
+    let rebased = requested.difference(&state.relay().neighborhood().collect_joining_boards());
+    let requested = if context.link.is_uplink() && !rebased.is_empty() { rebased } else { requested };
     let is_awaited = !requested.is_empty() || context.is_open(GAPS);
     let boards = if state.role().is_gateway() && is_awaited { requested } else { boards };
     // After a write-off a snapshot at the same cut differs from the board.

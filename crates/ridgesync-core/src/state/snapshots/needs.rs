@@ -111,7 +111,8 @@ impl<'a> SnapshotNeeds<'a> {
         if !self.state.needs_rebase() {
             return needed;
         }
-        let usable = self.state.snapshots.get_complete_boards().difference(&self.find_stale_snapshots());
+        let stale = self.find_uncovered_snapshots(&needed, self.state.replacements.get_min_cut());
+        let usable = self.state.snapshots.get_complete_boards().difference(&stale);
         needed.difference(&if self.state.active().is_subset(&usable) {
             usable.difference(self.state.active())
         } else {
