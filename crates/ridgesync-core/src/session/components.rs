@@ -270,6 +270,7 @@ impl Components {
             Message::RelayPaused(is_paused) => peer.is_relay_paused = is_paused,
             Message::RelayFloor(entry_count) => self.floors.receive_floor(entry_count),
             Message::Push(frame) => self.announce.receive_push(&frame, channel)?,
+            Message::Offers(message) => self.announce.handle_offer_message(message, inputs)?,
             Message::Receipt(bytes) => {
                 let dots = decode_plain_dots(&bytes)?;
                 record_first_copies(&dots, &DotSet::new(), inputs, channel);
@@ -367,7 +368,10 @@ impl Components {
         {
             channel.deliveries.push(Delivery::Download(config.peer, download));
         }
-        inputs.hub.update_link(|link| link.is_uplink = channel.link.is_uplink());
+        inputs.hub.update_link(|link| {
+            link.is_uplink = channel.link.is_uplink();
+            super::announce::record_entry_source(link, &channel.received_dots);
+        });
     }
 
     pub fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {

@@ -208,6 +208,8 @@ define_durations! {
         local_urgent_interval_ms = 500, 50..=2_000;
         /// The same for any other news.
         local_relay_interval_ms = 5_000, 500..=15_000;
+        /// How long a device waits for an offered entry to arrive from its source.
+        offer_timeout_ms = 200, 0..=2_000;
         /// The least time between two inventories on an uplink, for news on the peer's boards.
         uplink_urgent_interval_ms = 5_000, 500..=15_000;
         /// The same for relay data.

@@ -25,6 +25,7 @@ mod malformed;
 mod move_checks;
 mod names;
 mod notices;
+mod offers;
 mod random_chains;
 mod rebases;
 mod recoveries;

@@ -5,6 +5,7 @@ mod demands;
 mod foreign_writes;
 mod join_requests;
 mod neighbors;
+mod offers;
 mod push;
 mod relay_floors;
 mod replication;
@@ -14,6 +15,7 @@ pub(super) use self::copies::{CopyAssignments, confirm_offered_copies, pin_copie
 pub(super) use self::demands::DemandGossip;
 pub(super) use self::foreign_writes::ForeignWriteGossip;
 pub(super) use self::neighbors::NeighborGossip;
+pub(super) use self::offers::record_entry_source;
 use self::push::Pushes;
 pub(super) use self::relay_floors::RelayFloorGossip;
 use self::replication::Replication;
@@ -22,6 +24,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::config::OutputQueue;
 use super::serve::Serve;
 use super::sets::{Encoding, WireSet};
+use super::wire::offers::OfferMessage;
 use super::wire::{Frame, Inventory, Message};
 use super::work::{PendingWork, Work};
 use crate::state::ArchiveTime;
@@ -114,13 +117,14 @@ impl Announce {
         self.check_crew_boards(inputs, peer, channel);
         self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
+        self.pushes.send_offer_messages(inputs, channel);
         if serve.postpones_announcements()
             || !channel.postponed_notices.is_empty()
             || (!inputs.config.is_live && channel.lifecycle.is_complete())
         {
             return Ok(());
         }
-        if self.describe_queue(inputs.view).is_waiting {
+        if self.describe_queue(inputs.view).is_waiting || self.pushes.offers.has_missing() {
             if !self.request_work(inputs, channel) {
                 return Ok(());
             }
@@ -235,6 +239,14 @@ impl Announce {
 
     pub fn receive_push(&mut self, frame: &Frame, channel: &mut Channel) -> Result<(), DecodeError> {
         self.pushes.receive_push(frame, channel)
+    }
+
+    pub fn handle_offer_message(
+        &mut self,
+        message: OfferMessage,
+        inputs: &Inputs<'_>,
+    ) -> Result<(), DecodeError> {
+        self.pushes.offers.handle_message(message, inputs)
     }
 
     /// Returns whether the host allows an announcement.

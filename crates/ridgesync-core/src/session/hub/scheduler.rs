@@ -33,6 +33,7 @@ pub struct LinkState {
     /// `None` until the peer has named its active boards.
     pub is_peer_gateway: Option<bool>,
     pub is_uplink: bool,
+    pub is_live: bool,
     pub round_trip_ms: u64,
     /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
     pub is_peer_behind: bool,
@@ -42,6 +43,8 @@ pub struct LinkState {
     pub response_ms: Option<u64>,
     /// By [`TurnKind`].
     pub turns: [Turn; 5],
+    /// In a live session on a local link, the latest whole entries from the peer.
+    pub received_dots: DotSet,
     /// On an uplink, this device's download.
     pub claim: Option<Claim>,
     /// On a local link: the peer's active boards and visible cut,
@@ -302,6 +305,10 @@ impl Scheduler {
     pub fn find_upstream_floor_count(&self) -> u64 {
         let get_count = |link: &LinkState| link.is_peer_archive.then_some(0).or(link.upstream_floor_count);
         self.links.values().filter_map(get_count).min().unwrap_or(0)
+    }
+
+    pub fn list_live_local_links(&self) -> impl Iterator<Item = &LinkState> {
+        self.links.values().filter(|link| link.is_live && !link.is_uplink)
     }
 
     pub fn count_local_links(&self) -> usize {

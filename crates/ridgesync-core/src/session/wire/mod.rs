@@ -11,6 +11,7 @@ pub mod epochs;
 pub mod fallback;
 pub mod lexicons;
 pub mod notices;
+pub mod offers;
 
 use std::ops::Deref;
 
@@ -23,6 +24,7 @@ use self::demands::DemandMessage;
 use self::fallback::FallbackMessage;
 use self::lexicons::LexiconMessage;
 use self::notices::NoticeRanges;
+use self::offers::OfferMessage;
 use super::link::DeclaredClass;
 pub(super) use super::streams::Stream;
 use crate::codec::SlotPosition;
@@ -76,6 +78,8 @@ pub(super) enum Message {
     Subscribed(bool),
     /// New whole entries, outside any response. Compact pushes share an encoder.
     Push(Frame),
+    /// In place of a push that another peer of the receiver probably makes.
+    Offers(OfferMessage),
     /// The sender has stored these entries of the receiver. They are in the plain encoding.
     Receipt(Vec<u8>),
     /// The sender has stored and applied all that it asked for.
