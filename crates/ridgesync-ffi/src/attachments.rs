@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use ridgesync::attachments::{AttachmentState, AttachmentStatus};
+use ridgesync_core::BoardId;
 use ridgesync_core::items::{BlobHash, BlobReference};
 
 use crate::bundles::open_file;
@@ -62,6 +63,11 @@ impl Node {
     /// Stores the file at `path`, of up to 100 MiB, and returns a field value for it after the disk sync.
     pub fn add_attachment(&self, path: &str) -> Result<BlobReference, RidgesyncError> {
         Ok(self.runtime.block_on(self.node.add_attachment(open_file(path)?))?)
+    }
+
+    /// A field name for a new attachment of `item`, which reveals nothing of the file and which no other device chooses.
+    pub fn choose_attachment_field(&self, board: BoardId, item: &str) -> Result<String, RidgesyncError> {
+        Ok(self.node.choose_attachment_field(board, item)?)
     }
 
     /// Replaces the file at `path` by the attachment, and returns true. If it is not here, requests it from peers and returns false.

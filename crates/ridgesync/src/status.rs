@@ -57,9 +57,6 @@ pub struct NodeStatus {
     /// The attachments.
     #[serde(default)]
     pub attachments: crate::attachments::AttachmentUsage,
-    /// With a number appended, a field name for an attachment that no other device, and no restored copy of this one, chooses.
-    #[serde(default)]
-    pub attachment_field_prefix: String,
     /// What uses the disk.
     pub disk: DiskUsage,
     /// Present on an archive with [`NodeConfig::uses_epochs`](crate::NodeConfig::uses_epochs).

@@ -6,7 +6,8 @@
 
 **Cause.** `attachment add` and the console named the field after the file and its hash. Field names are not encrypted, and each is a column.
 
-**Fix.** A reference has an optional `name`, stored as `/NAME` after the size. The field is `attachment-PREFIX-N`, with the lowest free N, under a precondition that it is free.
+**Fix.** A reference has an optional `name`, stored as `/NAME` after the size. The field is `attachment-PREFIX-N`, under a precondition that it is absent.
+The node chooses N above each number that the item has had. Clients first chose the lowest free one, and so reused that of a removed field: another device's concurrent removal of the earlier file then removed the later one.
 
 | field name | concurrent writers | columns |
 |---|---|---|
@@ -15,8 +16,8 @@
 | With the device's index | A restored device overwrites its earlier file | Devices times files of an item |
 | **With 32 bits of the lineage** | Safe, unless a restore keeps the lineage | The same |
 
-**Left.** A board to which many devices attach still has a column for each. A number is used again once its field is removed, so a concurrent removal of the earlier file by another device can remove the later one.
-Elements of a list end both: replace `attachment_field_prefix`, `commands/attachment_field.rs` and `chooseField` by `append`. Fields of 0.7.0 keep their names, in the log for good.
+**Left.** A board to which many devices attach still has a column for each.
+Elements of a list end that: replace `choose_attachment_field`, `commands/attachment_field.rs` and `chooseField` by `append`. Fields of 0.7.0 keep their names, in the log for good.
 A flag such as `prefetch` fits between the size and the `/`.
 
 **Tests.** `safety/attachment_name_leaks_from_restricted_board`, `safety/concurrent_attachments_replace_each_other`, `progress/attachments_make_board_table_quadratic`,

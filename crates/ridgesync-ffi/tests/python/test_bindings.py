@@ -374,6 +374,9 @@ class BindingsTest(unittest.TestCase):
         self.assertEqual((blob.size, blob.name), (140_000, None))
         blob.name = source.name
         self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {"map": Value.BLOB(blob)}, {})])
+        self.assertRegex(
+            self.dispatcher.choose_attachment_field(self.tasks, "line"), "^attachment-[0-9a-f]{8}-1$"
+        )
         self.crew.change_replica_set(join=[self.tasks])
         self.assertFalse(self.crew.save_attachment(blob.hash, str(copy)))
         self.sync_nodes()

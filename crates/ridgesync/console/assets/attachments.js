@@ -6,14 +6,13 @@ import { createButton, formatError, saveFile } from "./dom.js";
 import { formatBytes, formatTitle, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 import { showNotice } from "./notices.js";
-import { loadStatus } from "./status.js";
 
 /** @import {BlobReference, Item, ItemLocation} from "./api.js" */
 /** @typedef {{state: string, size: number | null, received_bytes: number, lacks_room?: boolean}} AttachmentStatus */
 
 const MAX_SIZE = 100 * 2 ** 20;
 
-/** Whether `field` has the form that `openAttachForm` and the command line choose. @param {string} field */
+/** Whether `field` has the form that a node chooses for attachments. @param {string} field */
 export function isAttachmentField(field) {
   return /^attachment-[0-9a-f]{8}-\d+$/.test(field);
 }
@@ -35,9 +34,9 @@ export function openAttachForm(board, item) {
       throw new Error(`The file has ${formatBytes(content.size)}, and the limit is ${formatBytes(MAX_SIZE)}.`);
     const { blob, size } = JSON.parse(await (await exchangeFile("POST", "v1/blobs", content)).text());
     const reference = { blob, size, name: content.name };
-    const [status, current] = await Promise.all([loadStatus(), locateItem(board, item)]);
+    const current = await locateItem(board, item);
     if (!current) throw new Error("The item was deleted, or moved to a board that is not here.");
-    const field = chooseField(current, status.attachment_field_prefix, reference);
+    const field = await chooseField(current, reference);
     const target = { board, item: item.id };
     await form.commit(
       `attachment ${isolateText(content.name)} of ${formatTitle(item)}`,
@@ -48,17 +47,11 @@ export function openAttachForm(board, item) {
   });
 }
 
-/**
- * Returns the field that already has `reference`, or else `prefix` with the lowest free number. Field names are never
- * encrypted, so none depends on the file.
- * @param {ItemLocation} item @param {string} prefix @param {BlobReference} reference
- */
-function chooseField({ fields, missing_fields: missingFields }, prefix, { blob, name }) {
+/** Returns the field that already has `reference`, or else a new one. @param {ItemLocation} item @param {BlobReference} reference */
+async function chooseField({ board, id, fields }, { blob, name }) {
   for (const [field, value] of Object.entries(fields))
     if (typeof value === "object" && value.blob === blob && value.name === name) return field;
-  let number = 1;
-  while (prefix + number in fields || missingFields.includes(prefix + number)) number++;
-  return prefix + number;
+  return /** @type {{field: string}} */ (await getJson(`v1/boards/${board}/item/attachment-field`, { id })).field;
 }
 
 /** The browser gets it as a download, so no content runs in the console's origin. @param {string} name @param {BlobReference} reference */

@@ -36,7 +36,9 @@ test("puts the names of attached files in values, and none in a field name", asy
     await submitForm(page);
   }
   const { title, ...attachments } = (await medic.readItems(board)).p1.fields;
-  const prefix = (await medic.request("GET", "/v1/status")).attachment_field_prefix;
+  const { field } = await medic.request("GET", `/v1/boards/${board}/item/attachment-field?id=p1`);
+  assert.match(field, /^attachment-[0-9a-f]{8}-3$/);
+  const prefix = field.slice(0, -1);
   assert.deepEqual([title, ...Object.keys(attachments)], ["Burn", `${prefix}1`, `${prefix}2`]);
   assert.deepEqual(
     Object.values(attachments).map(({ name }) => name),

@@ -11,9 +11,9 @@ use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
-    BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
-    FieldsQuery, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery, LastChange,
-    PendingTask, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
+    AttachmentField, BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty,
+    FieldList, FieldsQuery, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery,
+    LastChange, PendingTask, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
 };
 use crate::text::Search;
 use crate::{Node, query};
@@ -139,6 +139,19 @@ pub(super) async fn get_item(
         LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
     });
     Ok(Json(ItemDetail { id, item, missing_fields, waiting_for, last_change }))
+}
+
+/// Names a field for a new attachment of the item. It writes nothing.
+#[utoipa::path(
+    get, path = "/v1/boards/{board}/item/attachment-field", params(("board" = String, Path), ItemQuery),
+    responses((status = OK, body = AttachmentField))
+)]
+pub(super) async fn choose_attachment_field(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    QueryString(ItemQuery { id }): QueryString<ItemQuery>,
+) -> ApiResult<Json<AttachmentField>> {
+    run_blocking(move || Ok(Json(AttachmentField { field: node.choose_attachment_field(board, &id)? }))).await
 }
 
 /// Follows an item that the board has shown. Fails with `item_not_found` unless an active board has that same item.

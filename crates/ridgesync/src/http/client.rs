@@ -289,6 +289,12 @@ impl Client {
         self.get_json(&format!("/v1/boards/{board}/item?{}", encode_query(&[("id", item)])))
     }
 
+    /// `GET /v1/boards/ID/item/attachment-field`
+    pub fn choose_attachment_field(&self, board: BoardId, item: &str) -> Result<String> {
+        let target = format!("/v1/boards/{board}/item/attachment-field?{}", encode_query(&[("id", item)]));
+        Ok(self.get_json::<AttachmentField>(&target)?.field)
+    }
+
     /// `GET /v1/boards/ID/item/history`
     pub fn read_item_history(&self, board: BoardId, query: &ItemHistoryQuery) -> Result<ItemHistory> {
         self.get_json(&format!("/v1/boards/{board}/item/history?{}", encode_query(query)))

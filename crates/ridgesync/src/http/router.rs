@@ -85,6 +85,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::list_fields))
         .routes(routes!(boards::get_item))
         .routes(routes!(boards::locate_item))
+        .routes(routes!(boards::choose_attachment_field))
         .routes(routes!(history::read_item_history))
         .routes(routes!(history::read_device_changes))
         .routes(routes!(conflicts::list_conflicts))

@@ -283,6 +283,13 @@ pub struct ItemQuery {
     pub id: String,
 }
 
+/// The field for an item's next attachment.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AttachmentField {
+    /// A name that the item has never had, and that no other device chooses.
+    pub field: String,
+}
+
 /// Selects an item that the board has shown.
 #[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

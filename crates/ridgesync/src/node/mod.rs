@@ -4,6 +4,7 @@ mod access_groups;
 mod activity;
 mod alerts;
 mod assignments;
+mod attachment_fields;
 mod attachments;
 mod boards;
 mod bundles;
@@ -474,7 +475,6 @@ impl Node {
             uplink_quota_bytes: self.host().links.quota_bytes,
             device_names: self.writer().list_peer_names(),
             attachments,
-            attachment_field_prefix: format!("attachment-{:08x}-", self.0.lineage as u32),
             disk,
             epochs: self.0.has_sealer.then(|| crate::epochs::EpochStatus::new(&self.host().hub)),
             totals: Totals {

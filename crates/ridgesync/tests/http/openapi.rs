@@ -120,6 +120,7 @@ fn every_operation_matches_its_description() {
         "GET /v1/boards/{board}/items?include_count=true&include_tags=true",
         "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
+        "GET /v1/boards/{board}/item/attachment-field?id=hose",
         "GET /v1/requests?request_id=1",
         "GET /v1/boards/{board}/item/history?id=task",
         "GET /v1/devices/{device}/changes",
