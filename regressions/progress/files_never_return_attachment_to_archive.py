@@ -23,8 +23,8 @@ for index, tablet in enumerate((reader, author, author, reader)):
     if IS_CONTROL:
         tablet.sync_with(hq)
         continue
-    export_bundle(tablet, path)
-    import_bundle(hq, path, f"{path}.{index}")
+    export_bundle(tablet, f"{path}.{tablet.name}")
+    import_bundle(hq, f"{path}.{tablet.name}", f"{path}.{index}")
     import_bundle(tablet, f"{path}.{index}")
     author_states.append(get_attachment_state(author, attachment))
 if not IS_CONTROL:

@@ -1,4 +1,4 @@
-"""Expected: a restored archive asks a tablet for each missing attachment that anybody requests.
+"""Expected: an archive asks a tablet for each missing attachment that anybody requests.
 A faulty build sends a session 32 open requests. If the tablet lacks those, a live session never gets another.
 """
 
@@ -16,10 +16,10 @@ fleet = Fleet()
 archive = fleet.add_node("archive", is_archive=True)
 board = archive.create_board()
 author = add_holder(fleet, "author", archive, board)
-backup = archive.create_backup()
 path = add_attachment(author, CONTENT)
 complete_meeting(author, archive)
-archive.restore_backup(backup)
+# After a restore, the author would offer it unasked.
+archive.send_request("DELETE", path + "?force=true")
 
 # These stand for attachments of tablets that are offline.
 for index in range(31 if IS_CONTROL else 32):

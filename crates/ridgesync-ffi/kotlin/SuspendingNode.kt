@@ -166,6 +166,12 @@ class SuspendingNode(
 
     suspend fun addAttachment(path: String) = call { addAttachment(path) }
 
+    suspend fun stageAttachment(path: String) = call { stageAttachment(path) }
+
+    suspend fun listAttachmentRequests() = call { listAttachmentRequests() }
+
+    suspend fun cancelAttachmentRequest(id: String) = call { cancelAttachmentRequest(id) }
+
     suspend fun saveAttachment(
         hash: BlobHash,
         path: String,

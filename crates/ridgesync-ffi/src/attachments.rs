@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
-use ridgesync::attachments::{AttachmentState, AttachmentStatus};
+use ridgesync::attachments::{
+    AttachmentRequestInfo, AttachmentRequestReason, AttachmentState, AttachmentStatus,
+};
 use ridgesync_core::BoardId;
 use ridgesync_core::items::{BlobHash, BlobReference};
 
@@ -56,6 +58,36 @@ pub struct AttachmentStatus {
     pub received_bytes: u64,
     /// Whether it is requested and offered, and the budget or the disk has no room for it.
     pub lacks_room: bool,
+    /// Whether it stays on this device until a field refers to it, or a peer requests it.
+    pub is_withheld: bool,
+}
+
+/// Why a device asks for an attachment.
+#[uniffi::remote(Enum)]
+pub enum AttachmentRequestReason {
+    Read,
+    Lost,
+    Referenced,
+    Carried,
+}
+
+/// An open request for an attachment.
+#[uniffi::remote(Record)]
+pub struct AttachmentRequestInfo {
+    /// The name of the attachment among peers.
+    pub id: String,
+    /// Its hash, if this device shows a reference to it.
+    pub blob: Option<BlobHash>,
+    /// The file name in that reference.
+    pub name: Option<String>,
+    /// Its length in bytes, if known.
+    pub size: Option<u64>,
+    /// Why it is requested.
+    pub reason: AttachmentRequestReason,
+    /// The Unix time of the request, unless the attachment was missing when the node started.
+    pub since_s: Option<u64>,
+    /// Whether it is offered, and the budget or the disk has no room for it.
+    pub lacks_room: bool,
 }
 
 #[uniffi::export]
@@ -68,6 +100,22 @@ impl Node {
     /// A field name for a new attachment of `item`, which reveals nothing of the file and which no other device chooses.
     pub fn choose_attachment_field(&self, board: BoardId, item: &str) -> Result<String, RidgesyncError> {
         Ok(self.node.choose_attachment_field(board, item)?)
+    }
+
+    /// Like `add_attachment`, but the bytes stay on this device until a field has the value.
+    pub fn stage_attachment(&self, path: &str) -> Result<BlobReference, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.stage_attachment(open_file(path)?))?)
+    }
+
+    /// The open requests for attachments, the oldest first.
+    pub fn list_attachment_requests(&self) -> Result<Vec<AttachmentRequestInfo>, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.list_attachment_requests())?)
+    }
+
+    /// Ends the request for the attachment whose id or hash is `id`. A complete copy stays.
+    pub fn cancel_attachment_request(&self, id: &str) -> Result<(), RidgesyncError> {
+        let key = id.parse().map_err(|error: String| RidgesyncError::new("invalid_request", error))?;
+        Ok(self.runtime.block_on(self.node.cancel_attachment_request(key))?)
     }
 
     /// Replaces the file at `path` by the attachment, and returns true. If it is not here, requests it from peers and returns false.

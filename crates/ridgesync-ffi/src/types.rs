@@ -186,6 +186,10 @@ pub struct WaitingCounts {
     pub unarchived_alert_count: u64,
     pub unarchived_acknowledgement_count: u64,
     pub undelivered_count: u64,
+    pub unarchived_attachment_count: u64,
+    pub undelivered_attachment_count: u64,
+    pub requested_attachment_count: u64,
+    pub missing_attachment_count: u64,
     pub current_as_of_s: Option<u64>,
 }
 

@@ -116,6 +116,8 @@ pub struct SyncOptions {
     pub relay: bool,
     /// Whether to download the names of other boards even without `relay`.
     pub names: bool,
+    /// Whether attachments and their requests travel, in either direction.
+    pub attachments: bool,
     /// Whether the session stays open after the meeting is complete, until the link drops.
     pub live: bool,
     /// Whether the link is an uplink whatever its rate. An uplink carries only the archived history that this device
@@ -136,6 +138,7 @@ impl Default for SyncOptions {
         Self {
             relay: true,
             names: false,
+            attachments: true,
             live: false,
             metered: false,
             local: false,

@@ -151,6 +151,18 @@ pub struct WaitingCounts {
     pub unarchived_acknowledgement_count: u64,
     /// Transactions of other devices that are stored here, and that no archive is known to store.
     pub undelivered_count: u64,
+    /// Attachments of this device that no archive is known to store.
+    #[serde(default)]
+    pub unarchived_attachment_count: u64,
+    /// Attachments of other devices that are stored here, and that no archive is known to store.
+    #[serde(default)]
+    pub undelivered_attachment_count: u64,
+    /// Attachments that this device's clients have requested.
+    #[serde(default)]
+    pub requested_attachment_count: u64,
+    /// Attachments that this device must have and lacks.
+    #[serde(default)]
+    pub missing_attachment_count: u64,
     /// The Unix time up to which the active boards have everything that an archive had.
     pub current_as_of_s: Option<u64>,
 }

@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use bytesize::ByteSize;
-use ridgesync::attachments::{AttachmentState, AttachmentStatus};
+use ridgesync::attachments::{
+    AttachmentKey, AttachmentRequestInfo, AttachmentRequestReason, AttachmentState, AttachmentStatus,
+};
 use ridgesync::core::items::{BlobHash, BlobReference};
 use ridgesync::http::client::{AttachmentResponse, Client};
 use serde_json::json;
@@ -15,7 +17,7 @@ use serde_json::json;
 use super::attachment_field::{attach_to_new_field, set_attachment_field};
 use crate::directory::Directory;
 use crate::input::open_file;
-use crate::output::{Output, create_progress_bar, set_progress_length};
+use crate::output::{Output, create_progress_bar, format_count, format_time, set_progress_length};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -55,6 +57,14 @@ enum AttachmentCommand {
     },
     /// Say whether an attachment is here, on a peer or on an archive
     Status(Reference),
+    /// List the attachments that this device asks its peers for
+    Requests,
+    /// End requests, so that their attachments no longer count as missing. A complete copy stays
+    Cancel {
+        /// The attachment's id from `attachment requests`, its hash, or the whole field value
+        #[arg(value_name = "ID", value_parser = parse_key, required = true)]
+        keys: Vec<AttachmentKey>,
+    },
     /// End the request for an attachment, and remove this device's copy
     Remove {
         #[command(flatten)]
@@ -75,15 +85,16 @@ struct Reference {
 pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, output: Output) -> Result<()> {
     match arguments.command {
         AttachmentCommand::Add { path, item: None, .. } => {
-            let reference = client.add_attachment(&open_file(&path)?)?;
+            let reference =
+                client.add_attachment(&open_file(&path)?).with_context(|| describe_failure(&path))?;
             output.print(&reference, || reference.to_string())
         }
         AttachmentCommand::Add { path, item: Some(item), field, board } => {
             let (file, board) =
                 (open_file(&path)?, Directory::find_item_board(client, &item, board.as_deref())?);
-            // A file for a mistyped item would travel all the same.
+            // A file for a mistyped item would take up the budget.
             client.get_item(board, &item)?;
-            let reference = client.add_attachment(&file)?;
+            let reference = client.stage_attachment(&file).with_context(|| describe_failure(&path))?;
             let (field, reference, id) = match field {
                 Some(field) => {
                     let id = set_attachment_field(client, (board, &item), &field, &reference, &[])?;
@@ -111,6 +122,22 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
             let status = client.get_attachment_status(hash)?;
             output.print(&status, || format!("The attachment {}.", describe_status(&status)))
         }
+        AttachmentCommand::Requests => {
+            let requests = client.list_attachment_requests()?;
+            output.print(&json!({"requests": requests}), || match requests.is_empty() {
+                true => "This device requests no attachment.".to_owned(),
+                false => Vec::from_iter(requests.iter().map(describe_request)).join("\n"),
+            })
+        }
+        AttachmentCommand::Cancel { keys } => {
+            let mut requests = client.list_attachment_requests()?;
+            let ids = std::collections::BTreeSet::from_iter(keys.iter().map(AttachmentKey::to_string));
+            requests.retain(|request| ids.contains(&request.id));
+            keys.into_iter().try_for_each(|key| client.cancel_attachment_request(key))?;
+            output.print(&json!({"cancelled_count": requests.len()}), || {
+                format!("Cancelled {}.", format_count(requests.len(), "open request"))
+            })
+        }
         AttachmentCommand::Remove { reference: Reference { hash }, force } => {
             client.remove_attachment(hash, force)?;
             output.print(&json!({}), || "This device no longer stores or requests the attachment.".to_owned())
@@ -120,6 +147,31 @@ pub fn run_attachment_command(arguments: AttachmentArguments, client: &Client, o
 
 fn parse_hash(text: &str) -> Result<BlobHash, String> {
     serde_json::from_str::<BlobReference>(text).map(|reference| reference.hash()).or_else(|_| text.parse())
+}
+
+fn parse_key(text: &str) -> Result<AttachmentKey, String> {
+    parse_hash(text).map(AttachmentKey::from).or_else(|_| text.parse())
+}
+
+fn describe_failure(path: &Path) -> String {
+    format!("cannot add {}", path.display())
+}
+
+fn describe_request(request: &AttachmentRequestInfo) -> String {
+    let reason = match request.reason {
+        AttachmentRequestReason::Read => "requested here",
+        AttachmentRequestReason::Lost => "damaged or missing here",
+        AttachmentRequestReason::Referenced => "referred to by a field",
+        AttachmentRequestReason::Carried => "requested by another device",
+    };
+    let details = [
+        request.name.as_ref().map(|name| format!("{name:?}")),
+        request.size.map(format_size),
+        Some(reason.to_owned()),
+        request.since_s.map(|since_s| format!("since {}", format_time(since_s))),
+        request.lacks_room.then(|| "no room for it".to_owned()),
+    ];
+    format!("{}  {}", request.id, Vec::from_iter(details.into_iter().flatten()).join(", "))
 }
 
 fn wait_for_attachment(hash: BlobHash, timeout: Duration, client: &Client) -> Result<Box<dyn Read + Send>> {
@@ -164,6 +216,9 @@ fn describe_status(status: &AttachmentStatus) -> String {
                 format_size(status.received_bytes),
                 format_size(size)
             )
+        }
+        (AttachmentState::Saved, _) if status.is_withheld => {
+            "is only on this device, and is not sent until a field refers to it".to_owned()
         }
         (AttachmentState::Saved, _) => "is only on this device".to_owned(),
         (AttachmentState::Forwarded, _) => "is here and on a peer, and not known to be archived".to_owned(),

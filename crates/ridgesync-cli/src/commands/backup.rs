@@ -5,7 +5,9 @@ use std::path::PathBuf;
 use anyhow::Result;
 use indicatif::DecimalBytes;
 
-use crate::output::{Output, create_progress_bar, escape_controls, set_progress_length};
+use crate::output::{
+    Output, create_progress_bar, escape_controls, format_count, print_warning, set_progress_length,
+};
 
 #[derive(clap::Args)]
 pub struct BackupArguments {
@@ -29,12 +31,19 @@ pub fn create_backup(
             bar.set_message(if copied_bytes < total_bytes { "Copying" } else { "Verifying" });
         })?;
     drop(bar);
+    if let count @ 1.. = report.incomplete_attachment_count {
+        print_warning(&format!(
+            "this device has only a part of {}, and so has the backup",
+            format_count(count, "attachment")
+        ));
+    }
     output.print(&report, || {
         format!(
-            "Wrote and verified a backup of {} in {} ({}). It holds the device's key: keep it private.",
+            "Wrote and verified a backup of {} in {} ({}, {}). It holds the device's key: keep it private.",
             escape_controls(&report.info.name),
             output_directory.display(),
-            DecimalBytes(report.total_bytes)
+            DecimalBytes(report.total_bytes),
+            format_count(report.attachment_count, "attachment")
         )
     })
 }

@@ -72,6 +72,12 @@ pub fn run_bundle_command(arguments: BundleArguments, client: &Client, output: O
                 },
                 &path,
             )?;
+            if let count @ 1.. = client.get_status()?.attachments.missing_count {
+                crate::output::print_warning(&format!(
+                    "no file of this device can have its {}: see `ridgesync attachment requests`",
+                    format_count(count, "missing or damaged attachment")
+                ));
+            }
             output.print(&summary, || format_export(&path, summary))
         }
         BundleCommand::Import { path, reply_path } => {

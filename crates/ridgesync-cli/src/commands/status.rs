@@ -106,6 +106,8 @@ fn describe_attachments(status: &NodeStatus) -> Vec<String> {
         (usage.unarchived_count, "of this device, not known to be archived"),
         (usage.undelivered_count, "of others, not known to be archived"),
         (usage.requested_count, "requested"),
+        (usage.missing_count, "missing or damaged: see `ridgesync attachment requests`"),
+        (usage.withheld_count, "not sent, since no field refers to them"),
     ];
     counts
         .into_iter()

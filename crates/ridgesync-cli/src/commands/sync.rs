@@ -103,6 +103,13 @@ fn describe_waiting(waiting: &WaitingCounts) -> Vec<String> {
         ),
         (waiting.unarchived_alert_count, "alert", "not known to be on an archive"),
         (waiting.unarchived_acknowledgement_count, "acknowledgement", "not known to be on an archive"),
+        (
+            waiting.unarchived_attachment_count + waiting.undelivered_attachment_count,
+            "attachment",
+            "not known to be on an archive",
+        ),
+        (waiting.requested_attachment_count, "attachment", "requested and not received"),
+        (waiting.missing_attachment_count, "attachment", "missing or damaged on this device"),
     ];
     let counts = counts.into_iter().filter(|(count, ..)| *count > 0);
     let lines =

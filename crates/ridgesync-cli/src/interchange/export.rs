@@ -1,10 +1,12 @@
 //! `ridgesync export`: writes one atomic snapshot of boards.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use ridgesync::core::items::Value;
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{BoardContent, BoardInfo, Item, PendingTask, ReadRequest};
@@ -75,7 +77,12 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     let directory = directory.replace_boards(properties);
     warn_of_assignments(&boards, &directory, client)?;
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
-    let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
+    let snapshot = Snapshot {
+        boards,
+        directory: &directory,
+        board_counts: count_boards_by_name(&directory),
+        reference_counts: RefCell::default(),
+    };
 
     let Some(path) = &arguments.output_path else {
         let format = arguments.format.unwrap_or(if output.is_json { Format::Jsonl } else { Format::Csv });
@@ -149,15 +156,24 @@ struct Snapshot<'a> {
     directory: &'a Directory,
     /// The number of known boards for each name, ignoring the differences that an import ignores or warns about.
     board_counts: HashMap<String, usize>,
+    /// The number of references to attachments on each board that has been parsed.
+    reference_counts: RefCell<BTreeMap<BoardId, usize>>,
 }
 
 impl Snapshot<'_> {
     fn write_rows(&self, format: Format, output: &mut impl Write) -> io::Result<()> {
         let boards = self.boards.iter().map(|&(id, json)| self.parse_rows(id, json));
         match format {
-            Format::Csv => write_csv(boards, output),
-            Format::Jsonl => boards.into_iter().try_for_each(|rows| write_jsonl(&rows?, output)),
+            Format::Csv => write_csv(boards, output)?,
+            Format::Jsonl => boards.into_iter().try_for_each(|rows| write_jsonl(&rows?, output))?,
         }
+        if let count @ 1.. = self.reference_counts.borrow().values().sum::<usize>() {
+            print_warning(&format!(
+                "the export has {} without the bytes: `ridgesync attachment get` writes those to a file",
+                format_count(count, "attachment reference")
+            ));
+        }
+        Ok(())
     }
 
     /// A board's id is included only if the board is restricted or closed, has an oversized item, or its name does not suffice.
@@ -166,6 +182,10 @@ impl Snapshot<'_> {
         items.extend(pending.into_iter().map(|(id, task)| {
             (id, Item { fields: task.fields, counters: task.counters, ..Item::default() })
         }));
+        let values = items.values().flat_map(|item| item.fields.values());
+        self.reference_counts
+            .borrow_mut()
+            .insert(id, values.filter(|value| matches!(value, Value::Blob(_))).count());
         let BoardInfo { name, closed, access_group, .. } = self.directory.get_summary(id);
         let is_oversized = |item: &Item| match access_group {
             Some(_) => create_sealed_item(item).is_oversized(),

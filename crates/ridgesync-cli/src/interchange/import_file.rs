@@ -131,6 +131,10 @@ impl ImportFile {
 impl RowSink for ImportFile {
     fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
         let Row { board, board_id, item, fields, counters } = row;
+        if fields.values().any(|value| matches!(value, ridgesync::core::items::Value::Blob(_))) {
+            let warning = "the file lacks the bytes of this item's attachment. Unless this fleet has them, add them with `ridgesync attachment add`";
+            self.warnings.add(warning, line, item.as_deref().unwrap_or_default());
+        }
         let (id_text, access_group) =
             board_id.as_deref().and_then(|text| text.split_once(GROUP_SEPARATOR)).unzip();
         let id_text = id_text.or(board_id.as_deref());

@@ -63,6 +63,12 @@ impl BlobReference {
         Self::try_from(parse_fields(bytes)?).ok().filter(|canonical| *canonical.0 == *bytes)
     }
 
+    /// Is false only if the encoded `bytes` have no reference.
+    #[inline]
+    pub fn may_occur_in(bytes: &[u8]) -> bool {
+        bytes.contains(&MARKER)
+    }
+
     /// The attachment's hash.
     pub fn hash(&self) -> BlobHash {
         self.get_fields().blob

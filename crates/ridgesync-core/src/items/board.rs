@@ -188,7 +188,7 @@ impl BoardState {
     }
 
     /// Calls `visit` with every slot, ascending by key, and leaves the board as compressed as it was.
-    pub(crate) fn scan_slots(&self, visit: impl FnMut(&Slot)) {
+    pub fn scan_slots(&self, visit: impl FnMut(&Slot)) {
         self.slots.scan_slots(visit);
     }
 

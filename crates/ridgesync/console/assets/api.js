@@ -109,10 +109,10 @@ export async function requestJson(method, path, body, signal = AbortSignal.timeo
  * Like `requestJson`, for bodies of any length and without a timeout.
  * @param {string} method @param {string} path @param {Blob} [body] @param {Record<string, string>} headers
  */
-export async function exchangeFile(method, path, body, headers = {}) {
+export async function exchangeFile(method, path, body, headers = {}, /** @type {AbortSignal | null} */ signal = null) {
   let failure;
   try {
-    const response = await fetch(path, { method, headers: { ...createHeaders(), ...headers }, body });
+    const response = await fetch(path, { method, headers: { ...createHeaders(), ...headers }, body, signal });
     if (response.ok) return await response.blob();
     const { error } = await response.json();
     failure = new ApiError(error.code, error.message);

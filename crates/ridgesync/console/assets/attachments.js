@@ -32,11 +32,19 @@ export function openAttachForm(board, item) {
     const [content] = file.input.files ?? [];
     if (content.size > MAX_SIZE)
       throw new Error(`The file has ${formatBytes(content.size)}, and the limit is ${formatBytes(MAX_SIZE)}.`);
-    const { blob, size } = JSON.parse(await (await exchangeFile("POST", "v1/blobs", content)).text());
+    const signal = form.createCloseSignal();
+    form.showMessage(`Storing ${formatBytes(content.size)} on this device. Close cancels that.`, "warning");
+    // A staged file leaves this device only once the transaction below has succeeded.
+    const response = await exchangeFile("POST", "v1/blobs?staged=true", content, {}, signal).catch((error) => {
+      if (!signal.aborted) throw error;
+    });
+    if (!response) return;
+    const { blob, size } = JSON.parse(await response.text());
     const reference = { blob, size, name: content.name };
     const current = await locateItem(board, item);
     if (!current) throw new Error("The item was deleted, or moved to a board that is not here.");
     const field = await chooseField(current, reference);
+    if (signal.aborted) return;
     const target = { board, item: item.id };
     await form.commit(
       `attachment ${isolateText(content.name)} of ${formatTitle(item)}`,

@@ -88,6 +88,13 @@ export class Form {
     this.#dialog.close();
   }
 
+  /** Returns a signal that aborts when the form closes. */
+  createCloseSignal() {
+    const controller = new AbortController();
+    this.#dialog.addEventListener("close", () => controller.abort());
+    return controller.signal;
+  }
+
   /** Hides this form, with its input, until `other` closes. Without input, it closes. @param {Form} other */
   hideBehind(other) {
     if (!this.#hasInput) return this.close();

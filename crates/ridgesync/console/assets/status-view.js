@@ -33,6 +33,7 @@ export async function renderStatus(status) {
       createFigure("Not yet on an archive", status.unarchived_count),
       createFigure("New boards only on this device", status.unshared_board_count),
       createFigure("Attachments not yet on an archive", status.attachments.unarchived_count),
+      createFigure("Attachments missing or damaged", status.attachments.missing_count),
       createFigure("Alerts waiting for an archive", status.unarchived_alert_count),
       createFigure("Acknowledgements waiting for an archive", status.unarchived_acknowledgement_count),
       createFigure("Others' edits here that no archive has", status.undelivered_count),

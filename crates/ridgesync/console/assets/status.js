@@ -41,7 +41,7 @@ import { formatCount, isolateText, setNodeTime } from "./format.js";
  * @property {number} unarchived_alert_count
  * @property {number} undelivered_alert_count
  * @property {number} unarchived_acknowledgement_count
- * @property {{unarchived_count: number}} attachments
+ * @property {{unarchived_count: number, missing_count: number}} attachments
  * @property {number} unshared_board_count
  * @property {number} undelivered_count
  * @property {{address: string, code: string, message: string, since_s: number}[]} peer_failures

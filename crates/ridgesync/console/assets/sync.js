@@ -22,6 +22,8 @@ import { describeUnarchivedAlerts, describeUnforwardedEdits, loadStatus } from "
  * @property {boolean} needs_snapshots
  * @property {number} unarchived_alert_count
  * @property {number} unarchived_acknowledgement_count
+ * @property {number} unarchived_attachment_count
+ * @property {number} missing_attachment_count
  * @property {number | null} current_as_of_s
  * @property {string | null} error
  */
@@ -155,6 +157,10 @@ async function describeReport(report) {
     status && describeUnforwardedEdits(status),
     report.held_back_count > 0 && `${formatCount(report.held_back_count, "edit")} held back until earlier ones arrive`,
     report.joining_board_count > 0 && `${formatCount(report.joining_board_count, "board")} not yet received`,
+    report.unarchived_attachment_count > 0 &&
+      `${formatCount(report.unarchived_attachment_count, "attachment")} not yet on an archive`,
+    report.missing_attachment_count > 0 &&
+      `${formatCount(report.missing_attachment_count, "attachment")} missing or damaged here`,
     report.needs_snapshots && "new copies of the boards",
   ].filter(Boolean);
   const text = waiting.length

@@ -45,6 +45,16 @@ impl Confirmations {
         if self.0.len() > MAX_CONFIRMATION_COUNT {
             self.0.pop_front();
         }
+        self.save(directory);
+    }
+
+    pub fn clear(&mut self, directory: &Path) {
+        if !std::mem::take(&mut self.0).is_empty() {
+            self.save(directory);
+        }
+    }
+
+    fn save(&self, directory: &Path) {
         let mut bytes = postcard::to_stdvec(&self.0).expect("a list has a known length");
         bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
         let path = directory.join(FILE_NAME);

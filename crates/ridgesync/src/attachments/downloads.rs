@@ -6,7 +6,8 @@ use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
 use ridgesync_core::{
-    Admission, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, Downloader, OfferScope,
+    Admission, ArchiveGeneration, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore,
+    Downloader, OfferScope,
 };
 
 use super::format::{AttachmentFile, CHUNK_LENGTH, Damage, Flags, HEADER_LENGTH, is_valid_length};
@@ -26,14 +27,34 @@ impl AttachmentStore for Attachments {
         self.version.load(Ordering::Acquire)
     }
 
+    fn is_in_use(&self) -> bool {
+        let has_generations = self.generations.lock().is_in_use;
+        has_generations || {
+            let index = self.index.lock();
+            index.used_bytes() > 0 || !index.requests.is_empty() || !index.missing.is_empty()
+        }
+    }
+
+    fn list_generations(&self) -> Vec<ArchiveGeneration> {
+        self.generations.lock().list_saved()
+    }
+
+    fn merge_generations(&self, generations: &[ArchiveGeneration], is_from_archive: bool) {
+        self.learn_generations(generations, is_from_archive);
+    }
+
+    fn is_withheld(&self, id: AttachmentId) -> bool {
+        self.has_unsent() && self.index.lock().get_entry(id).is_some_and(|entry| entry.flags.is_withheld)
+    }
+
     fn list_offers(&self, scope: OfferScope) -> Vec<AttachmentOffer> {
         let index = self.index.lock();
         if scope == OfferScope::All {
             return index.list_ids().filter_map(|id| index.find_offer(id)).collect();
         }
-        let unarchived = index
-            .list_unarchived()
-            .filter(|(_, entry)| entry.flags.is_own || scope == OfferScope::Unarchived);
+        let unarchived = index.list_unarchived().filter(|(_, entry)| {
+            !entry.flags.is_withheld && (entry.flags.is_own || scope == OfferScope::Unarchived)
+        });
         unarchived.filter_map(|(id, _)| index.find_offer(id)).collect()
     }
 
@@ -41,23 +62,53 @@ impl AttachmentStore for Attachments {
         self.index.lock().find_offer(id)
     }
 
+    fn refresh_requests(&self) {
+        if self.is_archive && !self.index.lock().missing.is_empty() {
+            self.update_references();
+        }
+    }
+
     fn list_requests(&self) -> Vec<AttachmentRequest> {
-        let index = self.index.lock();
-        index
-            .requests
-            .iter()
-            .map(|(&id, request)| AttachmentRequest { id, hop_count: request.hop_count })
-            .collect()
+        self.index.lock().list_stated_requests(self.clock.now().wall_s)
     }
 
     fn find_request(&self, id: AttachmentId) -> Option<u8> {
-        self.index.lock().requests.get(&id).map(|request| request.hop_count)
+        self.index.lock().find_request(id, self.clock.now().wall_s).map(|request| request.hop_count)
+    }
+
+    fn count_free_requests(&self) -> usize {
+        self.index.lock().count_free_requests()
+    }
+
+    fn lacks_room(&self, id: AttachmentId) -> bool {
+        self.lacks_room_for(&self.index.lock(), id)
+    }
+
+    fn record_declines(&self, mut ids: Vec<AttachmentId>) {
+        let mut index = self.index.lock();
+        ids.retain(|id| index.requests.contains_key(id) && index.declined.insert(*id));
+        if !ids.is_empty() {
+            self.publish_change();
+        }
+    }
+
+    fn is_declined(&self, id: AttachmentId) -> bool {
+        self.index.lock().declined.contains(&id)
+    }
+
+    fn record_demand(&self, requests: &[AttachmentRequest], is_from_archive: bool) {
+        let ids = Vec::from_iter(requests.iter().map(|request| request.id));
+        self.release_withheld(&mut self.index.lock(), &ids);
+        if is_from_archive && !self.is_archive {
+            let addition_id = self.generate_renewal_id();
+            ids.into_iter().for_each(|id| self.renew_addition(id, addition_id));
+        }
     }
 
     fn carry_requests(&self, requests: Vec<AttachmentRequest>) {
         let (mut index, wall_s) = (self.index.lock(), self.clock.now().wall_s);
         if requests.into_iter().filter(|request| index.insert_request(*request, wall_s)).count() > 0 {
-            self.publish_requests(&index);
+            self.publish_requests(&mut index);
         }
     }
 
@@ -65,7 +116,7 @@ impl AttachmentStore for Attachments {
         self.record_offered_length(offer);
         let mut index = self.index.lock();
         let Some(known) = index.get_entry(id).map(|entry| entry.flags) else { return };
-        let mut merged = Flags { is_forwarded: true, ..known };
+        let mut merged = Flags { is_forwarded: true, is_withheld: false, ..known };
         if !self.is_archive {
             merged
                 .merge_archival(offer.addition_id, offer.is_archived || index.confirmations.contains(offer));

@@ -39,6 +39,10 @@ pub(super) struct Flags {
     /// These two are those of an [`AttachmentOffer`](ridgesync_core::AttachmentOffer).
     pub addition_id: u64,
     pub is_archived: bool,
+    /// An archive may have lost it since other devices evicted their copies. So this one stays until it is archived.
+    pub is_retained: bool,
+    /// It was added here, has not left, and no field refers to it. It travels only once one does, or a peer requests it.
+    pub is_withheld: bool,
 }
 
 /// The first chunk of a complete attachment that cannot be used.
@@ -103,6 +107,8 @@ pub(super) fn read_header(mut file: &File) -> Option<(u32, Flags)> {
         is_forwarded: has_bit(2),
         addition_id,
         is_archived: has_bit(3),
+        is_retained: has_bit(4),
+        is_withheld: has_bit(5),
     };
     (encode_header(length, flags) == header && is_valid_length(length)).then_some((length, flags))
 }
@@ -116,6 +122,7 @@ impl Flags {
         } else if !is_archived && (self.is_archived || (!self.is_own && addition_id > self.addition_id)) {
             (self.addition_id, self.is_archived) = (addition_id, false);
         }
+        self.is_retained &= !self.is_archived;
     }
 }
 
@@ -269,11 +276,11 @@ impl Read for AttachmentReader {
 
 fn encode_header(
     length: u32,
-    Flags { is_own, is_used, is_forwarded, addition_id, is_archived }: Flags,
+    Flags { is_own, is_used, is_forwarded, addition_id, is_archived, is_retained, is_withheld }: Flags,
 ) -> Vec<u8> {
     let mut header = length.to_le_bytes().to_vec();
     header.push(
-        [is_archived, is_forwarded, is_used, is_own]
+        [is_withheld, is_retained, is_archived, is_forwarded, is_used, is_own]
             .into_iter()
             .fold(0, |bits, flag| bits << 1 | u8::from(flag)),
     );

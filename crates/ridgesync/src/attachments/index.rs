@@ -2,19 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
-use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, Downloader};
-use serde::{Deserialize, Serialize};
+use ridgesync_core::{AttachmentId, AttachmentOffer, Downloader};
 
 use super::confirmations::Confirmations;
 use super::format::{Flags, HEADER_LENGTH};
+use super::inventory::Inventory;
+use super::references::References;
+use super::requests::Request;
 
-/// The most requests of this device, and the most that it carries. The oldest gives way.
-const MAX_REQUEST_COUNT: usize = 1_024;
-
-/// A carried request ends after this long, unless a peer renews it.
-const REQUEST_LIFETIME_S: u64 = 2 * 86_400;
+/// A withheld attachment can be evicted once the device has all that an archive had this much later, and so its requests too.
+const WITHHOLDING_PERIOD_S: u64 = 30 * 86_400;
 
 /// Other devices' attachments displace those that were used here from at most this fraction of the budget.
 const RELAY_SHARE_DIVISOR: u64 = 4;
@@ -47,14 +47,6 @@ pub(super) struct Progress {
     pub has_read_error: bool,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct Request {
-    pub hop_count: u8,
-    pub since_s: u64,
-    /// The length of the stored form, once a peer has offered it for this device's own request.
-    pub offered_length: Option<u32>,
-}
-
 /// The order in which attachments are evicted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
@@ -70,20 +62,46 @@ enum Rank {
 #[derive(Default)]
 pub(super) struct Index {
     /// An archive evicts only downloads that no session has.
-    is_archive: bool,
+    pub is_archive: bool,
     entries: BTreeMap<AttachmentId, Entry>,
     /// The complete ones that are not archived.
     unarchived: BTreeSet<AttachmentId>,
     used_bytes: u64,
+    /// The entries with [`Entry::is_unsent`]. Commits read it without the lock.
+    pub unsent_count: Arc<AtomicUsize>,
     /// Whether the last download that this device needed had no room. Sessions repeat it, and only the first failure is logged.
     pub lacks_room: bool,
     pub requests: BTreeMap<AttachmentId, Request>,
+    /// Whether the last write of `requests` has failed.
+    pub has_unsaved_requests: bool,
+    /// The requests that a crew mate has declined.
+    pub declined: BTreeSet<AttachmentId>,
     pub confirmations: Confirmations,
+    pub inventory: Inventory,
+    /// Those of the last scan.
+    pub references: BTreeMap<AttachmentId, References>,
+    /// What the inventory keeps or an archive's boards refer to, and is not complete. The time is `None` if that was so at the start.
+    pub missing: BTreeMap<AttachmentId, Option<u64>>,
+    pub first_stated_missing: Option<AttachmentId>,
+    /// At the last scan, the device had all that an archive had at this time.
+    pub current_as_of_s: u64,
 }
 
 impl Entry {
     pub fn is_pinned(&self) -> bool {
-        self.flags.is_own && !self.flags.is_archived
+        (self.flags.is_own || self.flags.is_retained) && !self.flags.is_archived
+    }
+
+    /// Whether it was added here, and no other device is known to have had it.
+    pub fn is_unsent(&self) -> bool {
+        let Flags { is_own, is_forwarded, is_archived, .. } = self.flags;
+        is_own && !is_forwarded && !is_archived
+    }
+
+    /// Whether the inventory lists it. A download has its full length only if it was complete, and then found damaged.
+    pub fn is_kept(&self, is_archive: bool) -> bool {
+        let has_all_bytes = |download: &Download| download.progress.lock().stored_length == self.length;
+        self.flags.is_own || (is_archive && self.download.as_ref().is_none_or(has_all_bytes))
     }
 
     pub fn count_bytes(&self) -> u64 {
@@ -140,59 +158,29 @@ impl Index {
         self.unarchived.iter().map(|id| (*id, &self.entries[id]))
     }
 
+    pub fn list_withheld(&self) -> impl Iterator<Item = AttachmentId> {
+        self.list_unarchived().filter(|(_, entry)| entry.flags.is_withheld).map(|(id, _)| id)
+    }
+
     /// A complete `entry` ends the request for it.
     pub fn insert_entry(&mut self, id: AttachmentId, entry: Entry) {
         self.remove_entry(id);
         if entry.download.is_none() {
             self.requests.remove(&id);
+            self.missing.remove(&id);
             self.unarchived.extend((!entry.flags.is_archived).then_some(id));
         }
+        self.unsent_count.fetch_add(entry.is_unsent().into(), Ordering::Relaxed);
         self.used_bytes += entry.count_bytes();
         self.entries.insert(id, entry);
     }
 
     pub fn remove_entry(&mut self, id: AttachmentId) -> Option<Entry> {
         self.unarchived.remove(&id);
-        self.entries.remove(&id).inspect(|entry| self.used_bytes -= entry.count_bytes())
-    }
-
-    /// Returns whether the request is new, or nearer than the known one.
-    pub fn insert_request(
-        &mut self,
-        AttachmentRequest { id, hop_count }: AttachmentRequest,
-        wall_s: u64,
-    ) -> bool {
-        let known_count = self.requests.get(&id).map(|known| known.hop_count);
-        // An echo from another relay renews nothing.
-        if self.find_offer(id).is_some() || known_count.is_some_and(|known_count| known_count < hop_count) {
-            return false;
-        }
-        if known_count == Some(hop_count) && hop_count > 1 {
-            return false;
-        }
-        let offered_length = self.requests.get(&id).and_then(|known| known.offered_length);
-        self.requests.insert(id, Request { hop_count, since_s: wall_s, offered_length });
-        let list_others = || {
-            self.requests
-                .iter()
-                .filter(|(other, request)| **other != id && (request.hop_count == 0) == (hop_count == 0))
-        };
-        if self.requests.len() > MAX_REQUEST_COUNT
-            && list_others().count() >= MAX_REQUEST_COUNT
-            && let Some((&oldest, _)) = list_others().min_by_key(|(_, request)| request.since_s)
-        {
-            self.requests.remove(&oldest);
-        }
-        known_count != Some(hop_count)
-    }
-
-    /// Returns whether any has expired.
-    pub fn expire_requests(&mut self, wall_s: u64) -> bool {
-        let previous_count = self.requests.len();
-        self.requests.retain(|_, request| {
-            request.hop_count == 0 || request.since_s.abs_diff(wall_s) < REQUEST_LIFETIME_S
-        });
-        self.requests.len() < previous_count
+        self.entries.remove(&id).inspect(|entry| {
+            self.used_bytes -= entry.count_bytes();
+            self.unsent_count.fetch_sub(entry.is_unsent().into(), Ordering::Relaxed);
+        })
     }
 
     /// The attachments to evict, so that `excess_bytes` are freed for one of `needed_bytes`. Fails with the bytes that must stay.
@@ -215,7 +203,11 @@ impl Index {
             Rank::Cached => true,
             Rank::Carried => is_used,
             Rank::Used => (is_used || has_share) && !entry.is_claimed(),
-            Rank::Pinned => false,
+            Rank::Pinned => {
+                is_used
+                    && entry.flags.is_withheld
+                    && entry.last_use_s + WITHHOLDING_PERIOD_S <= self.current_as_of_s
+            }
         };
         let mut candidates = Vec::from_iter(self.entries.iter().filter(|(_, entry)| is_evictable(entry)));
         candidates.sort_by_key(|(_, entry)| (entry.get_rank(), entry.last_use_s));
@@ -269,12 +261,11 @@ mod tests {
     }
 
     #[test]
-    fn only_the_requester_renews_a_carried_request() {
-        let (mut index, id) = (Index::default(), AttachmentId([1; 16]));
-        for (hop_count, expires) in [(2, true), (1, false), (0, false)] {
-            assert!(index.insert_request(AttachmentRequest { id, hop_count }, 0));
-            assert!(!index.insert_request(AttachmentRequest { id, hop_count }, REQUEST_LIFETIME_S));
-            assert_eq!(index.expire_requests(REQUEST_LIFETIME_S), expires, "hop_count {hop_count}");
-        }
+    fn a_retained_copy_stays_and_a_withheld_one_until_an_archive_could_have_requested_it() {
+        let withheld = Flags { is_own: true, is_withheld: true, ..Flags::default() };
+        let mut index = build_index(&[withheld, Flags { is_retained: true, ..Flags::default() }]);
+        assert_eq!(index.select_evictions(1, 1, true, BUDGET_BYTES), Err(200));
+        index.current_as_of_s = 2 * WITHHOLDING_PERIOD_S;
+        assert_eq!(index.select_evictions(101, 1, true, BUDGET_BYTES), Err(100));
     }
 }

@@ -30,6 +30,11 @@ pub(crate) struct Spool {
 }
 
 impl Spool {
+    /// Keeps the attachment on this device until a field refers to it.
+    pub(crate) fn mark_as_withheld(&mut self) {
+        self.flags.is_withheld = true;
+    }
+
     /// For an attachment that was added on this device, and returns from its own file.
     pub(crate) fn mark_as_own(&mut self) {
         self.flags = Flags { is_own: true, is_used: true, is_forwarded: false, ..self.flags };
@@ -114,6 +119,7 @@ impl Attachments {
             && (self.is_archive
                 || !offer.is_archived
                 || index.requests.contains_key(&offer.id)
+                || index.missing.contains_key(&offer.id)
                 || (is_reply && self.is_relaying()))
     }
 

@@ -1,92 +1,102 @@
 //! The directory of attachments: one file for each, named by its id, and the open requests.
 
-use std::ffi::OsString;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::UNIX_EPOCH;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use ridgesync_core::items::BlobHash;
+use ridgesync_core::items::{BlobHash, BoardMap};
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore};
+use ridgesync_core::{AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, DeviceId};
 
-use super::confirmations::Confirmations;
+use super::directory::load_index;
 use super::format::{
     AttachmentFile, AttachmentReader, Damage, Flags, HEADER_LENGTH, compute_id, compute_size,
-    generate_addition_id, is_valid_length, read_header,
+    generate_addition_id, is_valid_length,
 };
+use super::generations::Generations;
 use super::index::{Download, Entry, Index, Progress};
+use super::inventory::Custody;
+use super::references::ViewSource;
 use super::spool::Spool;
 use super::{AttachmentError, AttachmentState, AttachmentStatus, AttachmentUsage, DEFAULT_BUDGET_BYTES};
 use crate::clock::Clock;
-use crate::files::{create_private_directory, measure_file_system, replace_file, sync_parent_directory};
+use crate::files::{create_private_directory, replace_file, sync_parent_directory};
 use crate::storage::is_space_error;
-use crate::{Error, NodeConfig, Result};
+use crate::{DeviceInfo, Error, NodeConfig, Result};
 
 pub(crate) const DIRECTORY_NAME: &str = "attachments";
-const REQUESTS_FILE_NAME: &str = "requests";
-const PARTIAL_EXTENSION: &str = "part";
+pub(super) const REQUESTS_FILE_NAME: &str = "requests";
+pub(super) const PARTIAL_EXTENSION: &str = "part";
 pub(super) const TEMPORARY_EXTENSION: &str = "new";
-
-/// Attachments leave this much of the disk to the log, or a twentieth of it if that is less.
-const MAX_RESERVED_BYTES: u64 = 256 << 20;
-const RESERVE_DIVISOR: u64 = 20;
 
 /// The attachments of one device. Every call may block on the disk.
 pub(crate) struct Attachments {
     pub(super) directory: PathBuf,
+    pub(super) device: DeviceId,
     pub(super) is_archive: bool,
     /// Whether the relay budget is above 0.
     is_relaying: bool,
-    budget_bytes: Option<u64>,
+    pub(super) budget_bytes: Option<u64>,
     pub(super) clock: Arc<Clock>,
+    /// This lock and the next are taken before `index`.
+    pub(super) generations: Mutex<Generations>,
+    /// The boards whose references the index has.
+    pub(super) scanned_boards: Mutex<Option<BoardMap>>,
+    pub(super) view_source: OnceLock<ViewSource>,
     pub(super) index: Mutex<Index>,
+    unsent_count: Arc<AtomicUsize>,
     pub(super) version: AtomicU64,
     /// Has the sessions polled again.
     wake_sessions: Box<dyn Fn() + Send + Sync>,
     /// Takes a number of bytes from an archive's log mirror.
-    release_space: Box<dyn Fn(u64) + Send + Sync>,
+    pub(super) release_space: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 impl Attachments {
     /// Reads the header of each file. The directory exists only once there has been an attachment or a request.
     pub(crate) fn load(
         config: &NodeConfig,
-        is_archive: bool,
+        info: &DeviceInfo,
         clock: Arc<Clock>,
         wake_sessions: impl Fn() + Send + Sync + 'static,
         release_space: impl Fn(u64) + Send + Sync + 'static,
     ) -> Self {
         let directory = config.data_directory.join(DIRECTORY_NAME);
-        let mut index = Index::new(is_archive);
-        let requests = fs::read(directory.join(REQUESTS_FILE_NAME)).unwrap_or_default();
-        index.requests = postcard::from_bytes(&requests).unwrap_or_default();
-        index.confirmations = Confirmations::load(&directory);
-        for path in fs::read_dir(&directory).into_iter().flatten().flatten().map(|file| file.path()) {
-            match load_entry(&path, is_archive) {
-                Ok(Some((id, entry))) if index.find_offer(id).is_none() => index.insert_entry(id, entry),
-                // A temporary file, or a part that is of no use.
-                Ok(_) if path.extension().is_some() => _ = fs::remove_file(&path),
-                Ok(_) => {}
-                Err(error) => tracing::error!("cannot read {}: {error}", path.display()),
-            }
-        }
+        let (is_archive, index) = (info.is_archive, load_index(&config.data_directory, info.is_archive));
         let budget_bytes = config.attachment_budget_bytes.or((!is_archive).then_some(DEFAULT_BUDGET_BYTES));
-        let (index, version) = (index.into(), AtomicU64::new(0));
         Self {
             directory,
             is_archive,
             is_relaying: config.relay_budget_bytes > 0,
             budget_bytes,
             clock,
-            index,
-            version,
+            device: info.device,
+            generations: Generations::load(&config.data_directory).into(),
+            scanned_boards: Mutex::default(),
+            view_source: OnceLock::new(),
+            unsent_count: index.unsent_count.clone(),
+            index: index.into(),
+            version: AtomicU64::new(0),
             wake_sessions: Box::new(wake_sessions),
             release_space: Box::new(release_space),
         }
+    }
+
+    /// Precedes the first session. `lineage` changes when the data directory is restored.
+    pub(crate) fn start(&self, lineage: u64, view_source: ViewSource) {
+        assert!(self.view_source.set(view_source).is_ok(), "a node starts its attachments once");
+        if self.is_archive {
+            let lost_count = self.index.lock().missing.len();
+            self.generations.lock().start_run(self.device, lineage, lost_count, self.clock.now().wall_s);
+        }
+    }
+
+    /// Whether an attachment that was added here has not left. It does not block.
+    pub(crate) fn has_unsent(&self) -> bool {
+        self.unsent_count.load(Ordering::Relaxed) > 0
     }
 
     pub(crate) fn is_archive(&self) -> bool {
@@ -112,15 +122,17 @@ impl Attachments {
         }
         let mut index = self.index.lock();
         self.update_flags(&mut index, id, |flags| flags.is_used = true);
-        if index.insert_request(AttachmentRequest { id, hop_count: 0 }, self.clock.now().wall_s) {
-            self.publish_requests(&index);
-        }
-        Ok(None)
+        self.insert_own_request(&mut index, id).map(|()| None)
     }
 
     pub(crate) fn get_status(&self, hash: BlobHash) -> AttachmentStatus {
-        let (id, index) = (compute_id(hash), self.index.lock());
-        let is_requested = index.requests.get(&id).is_some_and(|request| request.hop_count == 0);
+        let id = compute_id(hash);
+        self.catch_up_references();
+        // This notices a missing file.
+        let _ = self.open_complete(id);
+        let index = self.index.lock();
+        let is_requested = index.missing.contains_key(&id)
+            || index.requests.get(&id).is_some_and(|request| request.hop_count == 0);
         let state =
             match index.get_entry(id).filter(|entry| entry.download.is_none()).map(|entry| entry.flags) {
                 None if is_requested => AttachmentState::Requested,
@@ -133,63 +145,81 @@ impl Attachments {
         let progress = index.get_entry(id).and_then(|entry| Some(entry.download.as_ref()?.progress.clone()));
         let offered_length =
             index.requests.get(&id).and_then(|request| request.offered_length).filter(|_| length.is_none());
-        let lacks_room = offered_length.is_some_and(|length| !self.has_room(&index, length));
+        let lacks_room = is_requested && self.lacks_room_for(&index, id);
+        let is_withheld = index.get_entry(id).is_some_and(|entry| entry.flags.is_withheld);
         drop(index);
         let stored_length = progress.map(|progress| progress.lock().stored_length).or(length);
         AttachmentStatus {
             state,
             size: length.or(offered_length).map(compute_size),
             lacks_room,
+            is_withheld,
             received_bytes: stored_length.map_or(0, compute_size),
         }
     }
 
     pub(crate) fn get_usage(&self) -> AttachmentUsage {
+        self.catch_up_references();
         let index = self.index.lock();
-        let count_unarchived =
-            |is_own| index.list_unarchived().filter(|(_, entry)| entry.flags.is_own == is_own).count() as u64;
+        let count_unarchived = |is_own| {
+            index
+                .list_unarchived()
+                .filter(|(_, entry)| entry.flags.is_own == is_own && !entry.flags.is_withheld)
+                .count() as u64
+        };
         AttachmentUsage {
             used_bytes: index.used_bytes(),
             budget_bytes: self.budget_bytes,
             unarchived_count: count_unarchived(true),
             undelivered_count: count_unarchived(false),
-            requested_count: index.requests.values().filter(|request| request.hop_count == 0).count() as u64,
+            requested_count: index.count_requests(true) as u64,
+            missing_count: index.missing.len() as u64,
+            withheld_count: index.list_withheld().count() as u64,
         }
     }
 
     /// Ends the request for the attachment, and removes what this device has of it.
     pub(crate) fn remove_attachment(&self, hash: BlobHash, is_forced: bool) -> Result<()> {
+        if self.is_archive {
+            self.update_references();
+        }
         let (id, mut index) = (compute_id(hash), self.index.lock());
         let is_kept = |entry: &Entry| entry.download.is_none() && (entry.is_pinned() || self.is_archive);
         if index.get_entry(id).is_some_and(is_kept) && !is_forced {
             return Err(AttachmentError::OnlyCopy.into());
         }
-        self.remove_files(&mut index, vec![id]);
-        if index.requests.remove(&id).is_some() {
-            self.publish_requests(&index);
-        }
+        self.dismiss_attachment(&mut index, id);
         Ok(())
+    }
+
+    /// Removes the file and the request of `id`. The references that an archive shows no longer make it request that.
+    pub(super) fn dismiss_attachment(&self, index: &mut Index, id: AttachmentId) {
+        let is_referenced = self.is_archive && index.references.contains_key(&id);
+        self.remove_files(index, vec![id]);
+        index.inventory.set_states(&[id], is_referenced.then_some(Custody::Dismissed));
+        index.update_missing(id, None);
+        if index.requests.remove(&id).is_some() {
+            self.publish_requests(index);
+        }
+        self.publish_change();
     }
 
     /// Completes the files that the disk reads again, expires carried requests, and evicts what exceeds the budget or leaves the log
     /// no room.
     pub(crate) fn maintain(&self) {
+        self.verify_suspects();
         let downloads = self.index.lock().list_downloads();
         downloads.into_iter().for_each(|id| self.verify_download(id));
         let mut index = self.index.lock();
-        if index.expire_requests(self.clock.now().wall_s) {
-            self.publish_requests(&index);
+        if index.expire_requests(self.clock.now().wall_s) || index.has_unsaved_requests {
+            self.publish_requests(&mut index);
         }
-        if index.used_bytes() > 0 {
-            let budget_bytes = self.budget_bytes.unwrap_or(u64::MAX);
-            let excess_bytes =
-                index.used_bytes().saturating_sub(budget_bytes).max(self.count_missing_disk_bytes(0));
-            let select = |excess_bytes| index.select_evictions(excess_bytes, 0, true, budget_bytes);
-            let evicted = select(excess_bytes)
-                .or_else(|kept_bytes| select(index.used_bytes() - kept_bytes))
-                .unwrap_or_default();
-            self.remove_files(&mut index, evicted);
+        if !index.missing.is_empty() {
+            index.rotate_missing();
+            self.publish_change();
         }
+        index.inventory.rewrite_if_needed();
+        self.evict_excess(&mut index);
     }
 
     /// Makes `spool` a complete and durable attachment, in place of what this device had of it.
@@ -197,8 +227,16 @@ impl Attachments {
         let Spool { ref path, id, length, mut flags } = spool;
         let file = open_file(path, id, length).map_err(self.describe_error())?;
         flags.is_archived |= self.is_archive;
+        // Staging the same bytes again does not hold back an earlier addition.
+        let can_withhold = |index: &Index| {
+            !self.is_archive
+                && !index.missing.contains_key(&id)
+                && index.get_entry(id).is_none_or(|known| known.flags.is_withheld)
+        };
+        flags.is_withheld &= can_withhold(&self.index.lock());
         file.write_header(flags).and_then(|()| file.file.sync_all()).map_err(self.describe_error())?;
         let mut index = self.index.lock();
+        flags.is_withheld &= can_withhold(&index);
         let known = index.remove_entry(id);
         let result =
             self.free_budget(&mut index, HEADER_LENGTH + u64::from(length), flags.is_used).or_else(|error| {
@@ -234,6 +272,9 @@ impl Attachments {
         let _ = fs::remove_file(self.get_path(id, false));
         let was_requested = index.requests.contains_key(&id);
         index.insert_entry(id, Entry { length, flags, last_use_s: self.clock.now().wall_s, download: None });
+        if flags.is_own || self.is_archive {
+            index.inventory.set_states(&[id], Some(Custody::Kept));
+        }
         if was_requested {
             self.publish_requests(index)
         } else {
@@ -245,10 +286,17 @@ impl Attachments {
     /// The flags with which `offer` is stored.
     pub(super) fn describe_download(&self, index: &Index, offer: AttachmentOffer) -> Flags {
         let is_used = index.requests.get(&offer.id).is_some_and(|request| request.hop_count == 0);
-        let offered =
-            Flags { addition_id: offer.addition_id, is_archived: offer.is_archived, ..Flags::default() };
+        let is_own = !self.is_archive && index.missing.contains_key(&offer.id);
+        let offered = Flags {
+            is_own,
+            is_used: is_own,
+            addition_id: offer.addition_id,
+            is_archived: offer.is_archived,
+            ..Flags::default()
+        };
         let known = index.get_entry(offer.id).map_or(offered, |entry| entry.flags);
-        let mut flags = Flags { is_used: is_used || known.is_used, is_forwarded: true, ..known };
+        let mut flags =
+            Flags { is_used: is_used || known.is_used, is_forwarded: true, is_withheld: false, ..known };
         flags.merge_archival(offer.addition_id, offer.is_archived);
         Flags { is_archived: flags.is_archived || self.is_archive, ..flags }
     }
@@ -271,21 +319,20 @@ impl Attachments {
         if !self.is_addition_confirmed(AttachmentOffer { addition_id, ..copy }) {
             self.update_flags(&mut self.index.lock(), id, |flags| {
                 flags.merge_archival(addition_id, false);
-                flags.is_forwarded = false;
+                (flags.is_forwarded, flags.is_retained) = (false, true);
             });
         }
     }
 
-    /// Gives this device's own request for `offer` its length, which the status needs if no download starts.
+    /// Gives the request for `offer` its length, which tells why no download starts.
     pub(crate) fn record_offered_length(&self, AttachmentOffer { id, length, .. }: AttachmentOffer) {
         let mut index = self.index.lock();
         if let Some(request) = index.requests.get_mut(&id)
-            && request.hop_count == 0
             && is_valid_length(length)
             && request.offered_length.replace(length) != Some(length)
-            && !self.has_room(&index, length)
+            && self.lacks_room_for(&index, id)
         {
-            self.publish_requests(&index);
+            self.publish_requests(&mut index);
         }
     }
 
@@ -323,7 +370,10 @@ impl Attachments {
         match File::open(self.get_path(id, true)) {
             Ok(file) => Ok(Some(AttachmentFile { file, id, length })),
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                self.remove_files(&mut index, vec![id]);
+                tracing::error!("attachment {} is missing", self.get_path(id, true).display());
+                index.remove_entry(id);
+                index.update_missing(id, Some(self.clock.now().wall_s));
+                self.publish_change();
                 Ok(None)
             }
             Err(error) => Err(error),
@@ -344,40 +394,23 @@ impl Attachments {
         let progress =
             Progress { stored_length: start, verified_length: start, has_read_error: is_read_error };
         entry.download = Some(Download { progress: Arc::new(progress.into()), ..Download::default() });
-        let is_needed = entry.flags.is_used || self.is_archive;
+        entry.flags.is_retained = false;
+        let is_used = entry.flags.is_used;
         index.insert_entry(id, entry);
-        if is_needed {
+        index.update_missing(id, Some(self.clock.now().wall_s));
+        if is_used && !index.missing.contains_key(&id) {
             index.insert_request(AttachmentRequest { id, hop_count: 0 }, self.clock.now().wall_s);
         }
-        self.publish_requests(&index);
+        self.publish_requests(&mut index);
     }
 
-    /// Evicts until the budget has room for `needed_bytes`. `is_used` says that they are for this device's users.
-    pub(super) fn free_budget(&self, index: &mut Index, needed_bytes: u64, is_used: bool) -> Result<()> {
-        let Some(budget_bytes) = self.budget_bytes else { return Ok(()) };
-        let excess_bytes = (index.used_bytes() + needed_bytes).saturating_sub(budget_bytes);
-        (self.evict_bytes(index, excess_bytes, needed_bytes, is_used)).map_err(|kept_bytes| {
-            AttachmentError::BudgetExceeded { needed_bytes, kept_bytes, budget_bytes }.into()
-        })
-    }
-
-    /// The same for the disk.
-    pub(super) fn free_disk_space(&self, index: &mut Index, needed_bytes: u64, is_used: bool) -> Result<()> {
-        let mut excess_bytes = self.count_missing_disk_bytes(needed_bytes);
-        if self.is_archive && excess_bytes > 0 {
-            (self.release_space)(excess_bytes);
-            excess_bytes = self.count_missing_disk_bytes(needed_bytes);
-        }
-        self.evict_bytes(index, excess_bytes, needed_bytes, is_used).map_err(|_| StoreError::Full.into())
-    }
-
-    /// Saves the requests, and tells the sessions. On a full disk they last only for this run.
-    pub(super) fn publish_requests(&self, index: &Index) {
+    /// Saves the requests, and tells the sessions. After a failure, each maintenance tries again.
+    pub(super) fn publish_requests(&self, index: &mut Index) {
         let (path, bytes) = (self.directory.join(REQUESTS_FILE_NAME), postcard::to_stdvec(&index.requests));
         let bytes = bytes.expect("a map has a known length");
-        if let Err(error) = self.create_directory().and_then(|()| replace_file(&path, &bytes)) {
-            tracing::warn!("cannot write {}: {error}", path.display());
-        }
+        let result = self.create_directory().and_then(|()| replace_file(&path, &bytes));
+        index.has_unsaved_requests =
+            result.inspect_err(|error| tracing::warn!("cannot write {}: {error}", path.display())).is_err();
         self.publish_change();
     }
 
@@ -410,44 +443,16 @@ impl Attachments {
         }
     }
 
-    /// Whether evictions can make room for a requested attachment whose stored form has `length`.
-    fn has_room(&self, index: &Index, length: u32) -> bool {
-        let (needed_bytes, budget_bytes) =
-            (HEADER_LENGTH + u64::from(length), self.budget_bytes.unwrap_or(u64::MAX));
-        let excess_bytes = (index.used_bytes() + needed_bytes).saturating_sub(budget_bytes);
-        let excess_bytes = excess_bytes.max(self.count_missing_disk_bytes(needed_bytes));
-        index.select_evictions(excess_bytes, needed_bytes, true, budget_bytes).is_ok()
-    }
-
-    fn count_missing_disk_bytes(&self, needed_bytes: u64) -> u64 {
-        let space = self.directory.parent().and_then(measure_file_system);
-        space.map_or(0, |(free_bytes, total_bytes)| {
-            (needed_bytes + MAX_RESERVED_BYTES.min(total_bytes / RESERVE_DIVISOR)).saturating_sub(free_bytes)
-        })
-    }
-
-    /// Fails with the bytes that must stay.
-    fn evict_bytes(
-        &self,
-        index: &mut Index,
-        excess_bytes: u64,
-        needed_bytes: u64,
-        is_used: bool,
-    ) -> Result<(), u64> {
-        let evicted = index.select_evictions(
-            excess_bytes,
-            needed_bytes,
-            is_used,
-            self.budget_bytes.unwrap_or(u64::MAX),
-        )?;
-        self.remove_files(index, evicted);
-        Ok(())
-    }
-
-    fn remove_files(&self, index: &mut Index, ids: Vec<AttachmentId>) {
+    /// The inventory changes first, so that no crash makes a removed file count as lost.
+    pub(super) fn remove_files(&self, index: &mut Index, ids: Vec<AttachmentId>) {
+        // An archive evicts only downloads, and still needs their attachments.
+        if !self.is_archive {
+            index.inventory.set_states(&ids, None);
+        }
         for id in ids {
             if let Some(entry) = index.remove_entry(id) {
                 let _ = fs::remove_file(self.get_path(id, entry.download.is_none()));
+                index.update_missing(id, None);
                 self.publish_change();
             }
         }
@@ -456,49 +461,4 @@ impl Attachments {
 
 pub(super) fn open_file(path: &Path, id: AttachmentId, length: u32) -> io::Result<AttachmentFile> {
     Ok(AttachmentFile { file: OpenOptions::new().read(true).write(true).open(path)?, id, length })
-}
-
-/// `None` for a file that is no attachment.
-fn load_entry(path: &Path, is_archive: bool) -> io::Result<Option<(AttachmentId, Entry)>> {
-    let id = path.file_stem().and_then(|stem| hex::decode(stem.as_encoded_bytes()).ok()?.try_into().ok());
-    let Some(id) = id.filter(|_| path.extension().is_none_or(|extension| extension == PARTIAL_EXTENSION))
-    else {
-        return Ok(None);
-    };
-    let (file, is_complete) = (File::open(path)?, path.extension().is_none());
-    let metadata = file.metadata()?;
-    let stored_length = metadata.len().saturating_sub(HEADER_LENGTH).try_into().unwrap_or(u32::MAX);
-    // Without its flags, a complete attachment may be the only copy.
-    let addition_id = generate_addition_id(0, None);
-    let guess = (
-        stored_length,
-        Flags { is_own: true, is_used: true, is_forwarded: false, addition_id, is_archived: is_archive },
-    );
-    let Some((length, flags)) =
-        read_header(&file).or((is_complete && is_valid_length(stored_length)).then_some(guess))
-    else {
-        return Ok(None);
-    };
-    let progress = Progress { stored_length: stored_length.min(length), ..Progress::default() };
-    let download =
-        (!is_complete).then(|| Download { progress: Arc::new(progress.into()), ..Download::default() });
-    let last_use_s = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    Ok(Some((AttachmentId(id), Entry { length, flags, last_use_s, download })))
-}
-
-/// The name of the first complete attachment of `data_directory` that has a wrong checksum or length.
-pub(crate) fn find_damaged_file(data_directory: &Path) -> io::Result<Option<OsString>> {
-    let directory = data_directory.join(DIRECTORY_NAME);
-    if !directory.exists() {
-        return Ok(None);
-    }
-    for file in fs::read_dir(directory)? {
-        let (path, name) = file.map(|file| (file.path(), file.file_name()))?;
-        if let Some((id, Entry { length, download: None, .. })) = load_entry(&path, false)?
-            && (AttachmentFile { file: File::open(&path)?, id, length }).verify_chunks(0..length)? < length
-        {
-            return Ok(Some(name));
-        }
-    }
-    Ok(None)
 }

@@ -3,7 +3,8 @@
 use std::io::{self, Read, Write};
 
 use ridgesync_core::{
-    AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, DeviceId, OfferScope,
+    ArchiveGeneration, AttachmentId, AttachmentOffer, AttachmentRequest, AttachmentStore, DeviceId,
+    OfferScope,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,9 @@ pub(crate) struct Manifest {
     requester: Option<DeviceId>,
     /// On an archive, the addition that a tablet's archived copy takes if `requests` names it. A repeated import finds it confirmed.
     renewal_id: Option<u64>,
+    /// They follow the other fields in the same section. A file of release 0.7 ends before them.
+    #[serde(skip)]
+    generations: Vec<ArchiveGeneration>,
 }
 
 /// The attachments of a file whose signature has not been verified yet.
@@ -47,6 +51,9 @@ impl Manifest {
         requester: Option<DeviceId>,
         has_unarchived: bool,
     ) -> Result<Self> {
+        // They are read first, so that no confirmation in the file is older.
+        let generations = if store.is_in_use() { store.list_generations() } else { Vec::new() };
+        store.refresh_requests();
         let mut offers = if has_unarchived { store.list_offers(OfferScope::Unarchived) } else { Vec::new() };
         for text in requested {
             let id = hex::decode(text).ok().and_then(|bytes| bytes.try_into().ok()).map(AttachmentId);
@@ -62,6 +69,7 @@ impl Manifest {
         let mut own_ids = Vec::from_iter(store.list_offers(OfferScope::Own).iter().map(|offer| offer.id));
         own_ids.retain(|id| offers.binary_search_by_key(id, |offer| offer.id).is_ok());
         Ok(Self {
+            generations,
             offers,
             archived: store.list_confirmed_additions(),
             requests: store.list_requests(),
@@ -69,6 +77,13 @@ impl Manifest {
             requester,
             renewal_id: store.is_archive().then(|| store.generate_renewal_id()),
         })
+    }
+
+    fn decode(bytes: &[u8]) -> postcard::Result<Self> {
+        match postcard::take_from_bytes(bytes)? {
+            (manifest, []) => Ok(manifest),
+            (manifest, rest) => Ok(Self { generations: postcard::from_bytes(rest)?, ..manifest }),
+        }
     }
 
     /// Carries the requests of `signer` as a session would, and returns the ids of those that a reply can answer.
@@ -79,6 +94,7 @@ impl Manifest {
         } else if signer.is_archive {
             requests.iter_mut().for_each(|request| *request = request.with_archive_hop_count());
         }
+        store.record_demand(&requests, false);
         // A camp writes no reply to a reply, so its next export must have what the archive lacks.
         if let Some(renewal_id) = self.renewal_id.filter(|_| !store.is_archive()) {
             requests.iter().for_each(|request| store.renew_addition(request.id, renewal_id));
@@ -91,7 +107,10 @@ impl Manifest {
     }
 
     pub fn write_to(&self, store: &Attachments, output: &mut impl Write) -> io::Result<()> {
-        write_section(output, &postcard::to_stdvec(self).expect("every list has a known length"))?;
+        write_section(
+            output,
+            &postcard::to_stdvec(&(self, &self.generations)).expect("every list has a known length"),
+        )?;
         for offer in &self.offers {
             let mut offset = 0;
             while offset < offer.length {
@@ -109,7 +128,7 @@ impl Manifest {
 
 impl PendingAttachments {
     pub fn read(store: &Attachments, device: DeviceId, input: &mut impl Read) -> io::Result<Self> {
-        let manifest: Manifest = postcard::from_bytes(&read_section(input)?)
+        let manifest = Manifest::decode(&read_section(input)?)
             .map_err(|_| BundleFileError::Refused("its list of attachments is malformed".into()))?;
         let (mut spools, mut taken_count) = (Vec::new(), 0);
         for &offer in &manifest.offers {
@@ -133,6 +152,7 @@ impl PendingAttachments {
         signer: &DeviceInfo,
     ) -> (u64, u64, bool, Vec<String>) {
         let Self { manifest, spools, taken_count } = self;
+        store.merge_generations(&manifest.generations, false);
         let (is_own_file, mut stored_ids) = (signer.device == device, Vec::new());
         for mut spool in spools {
             let id = spool.id;
@@ -161,6 +181,7 @@ impl PendingAttachments {
             }
         }
         manifest.archived.iter().for_each(|offer| store.record_holder(*offer));
+        store.void_outdated_confirmations(&stored_ids, &manifest.generations);
         let has_confirmation = count_archived_copies() > earlier_archived_count;
         let answerable_ids = if is_own_file { Vec::new() } else { manifest.receive_requests(store, signer) };
         (stored_count, taken_count.saturating_sub(stored_count), has_confirmation, answerable_ids)

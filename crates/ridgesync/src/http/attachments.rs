@@ -7,13 +7,13 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use ridgesync_core::items::{BlobHash, BlobReference, MAX_BLOB_SIZE};
 use serde::{Deserialize, Serialize};
-use utoipa::IntoParams;
+use utoipa::{IntoParams, ToSchema};
 
 use super::error::ApiResult;
 use super::extract::{PathId, QueryString};
 use super::streams::{FileContent, build_file_response, open_body};
 use super::types::Empty;
-use crate::attachments::{AttachmentError, AttachmentStatus};
+use crate::attachments::{AttachmentError, AttachmentKey, AttachmentRequestInfo, AttachmentStatus};
 use crate::{Error, Node, schemas};
 
 /// How to remove an attachment.
@@ -25,17 +25,58 @@ pub(super) struct RemovalQuery {
     pub force: bool,
 }
 
+/// How to add an attachment.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct AdditionQuery {
+    /// Keeps it on this device until a field refers to it.
+    pub staged: bool,
+}
+
+/// The open requests for attachments.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub(super) struct AttachmentRequestList {
+    /// The oldest first.
+    pub requests: Vec<AttachmentRequestInfo>,
+}
+
+/// Lists the attachments that this device asks its peers for.
+#[utoipa::path(get, path = "/v1/blob-requests", responses((status = OK, body = AttachmentRequestList)))]
+pub(super) async fn list_attachment_requests(
+    State(node): State<Node>,
+) -> ApiResult<Json<AttachmentRequestList>> {
+    Ok(Json(AttachmentRequestList { requests: node.list_attachment_requests().await? }))
+}
+
+/// Ends the request for the attachment with this id or hash. A complete copy stays. It can be repeated.
+#[utoipa::path(
+    delete, path = "/v1/blob-requests/{hash}", params(("hash" = String, Path, description = "The hash, or the `id` of a request.")), responses((status = OK, body = Empty))
+)]
+pub(super) async fn cancel_attachment_request(
+    State(node): State<Node>,
+    PathId(key): PathId<AttachmentKey>,
+) -> ApiResult<Json<Empty>> {
+    node.cancel_attachment_request(key).await?;
+    Ok(Json(Empty {}))
+}
+
 /// Stores the body as an attachment. Responds after the disk sync with an object that is a valid field value.
 #[utoipa::path(
-    post, path = "/v1/blobs", request_body(content = FileContent, content_type = "application/octet-stream"),
+    post, path = "/v1/blobs", params(AdditionQuery),
+    request_body(content = FileContent, content_type = "application/octet-stream"),
     responses((status = OK, body = schemas::BlobReference))
 )]
-pub(super) async fn add_attachment(State(node): State<Node>, body: Body) -> ApiResult<Json<BlobReference>> {
+pub(super) async fn add_attachment(
+    State(node): State<Node>,
+    QueryString(AdditionQuery { staged }): QueryString<AdditionQuery>,
+    body: Body,
+) -> ApiResult<Json<BlobReference>> {
     let (is_too_long, input) = (body.size_hint().lower() > MAX_BLOB_SIZE, open_body(body));
     if is_too_long {
         return Err(Error::from(AttachmentError::TooLong).into());
     }
-    Ok(Json(node.add_attachment(input).await?))
+    Ok(Json(node.store_attachment(input, staged).await?))
 }
 
 /// Returns the bytes of an attachment. If they are not here, it returns the progress, and requests them from peers.

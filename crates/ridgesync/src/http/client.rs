@@ -8,6 +8,7 @@ mod bundles;
 mod devices;
 mod peers;
 mod queries;
+mod upload;
 
 use std::io::{self, BufRead, BufReader};
 use std::marker::PhantomData;
@@ -60,7 +61,7 @@ pub enum ClientError {
     /// The response does not have the expected form.
     #[error("invalid response: {0}")]
     InvalidResponse(String),
-    /// A file of the caller cannot be written, or its download has ended early.
+    /// A file of the caller cannot be read or written, or its download has ended early.
     #[error(transparent)]
     File(crate::Error),
     /// The address or the token cannot be read from a data directory.
@@ -431,12 +432,6 @@ impl Client {
     }
 
     /// Posts the content of `file`, and returns the body of a successful response.
-    fn upload_file(&self, path: &str, headers: &[(&str, String)], file: &fs::File) -> Result<Vec<u8>> {
-        self.read_body(
-            self.exchange(Method::POST, path, headers, file, self.timeout)?.into_body().into_reader(),
-        )
-    }
-
     /// Returns a successful response. The node ignores the `Content-Type`.
     fn exchange(
         &self,

@@ -59,6 +59,7 @@ fn format_metrics(status: &NodeStatus, devices: Option<Vec<DeviceStatus>>) -> pr
         ("last_archive_meeting_timestamp_seconds", get_last_meeting_s(true), "The same for archives."),
         ("attachment_bytes", status.attachments.used_bytes, "Attachments, as the budget counts them."),
         ("unarchived_attachments", status.attachments.unarchived_count, "Own attachments that no archive stores."),
+        ("missing_attachments", status.attachments.missing_count, "Attachments that it must have and lacks."),
         ("relay_bytes", replica.relay_bytes, "Data carried for other devices."),
         ("custody_bytes", replica.custody_bytes, "Unarchived causal past of the active boards."),
         ("disk_bytes", disk.total_bytes, "Size of the data directory."),

@@ -100,6 +100,8 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(attachments::add_attachment))
         .routes(routes!(attachments::read_attachment, attachments::remove_attachment))
         .routes(routes!(attachments::get_attachment_status))
+        .routes(routes!(attachments::list_attachment_requests))
+        .routes(routes!(attachments::cancel_attachment_request))
         .routes(routes!(devices::list_devices))
         .routes(routes!(devices::list_device_boards))
         .routes(routes!(devices::list_holders))

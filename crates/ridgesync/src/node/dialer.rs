@@ -89,6 +89,7 @@ pub(super) async fn keep_peer_connected(
         local: peer.local,
         courier: peer.courier,
         names: false,
+        attachments: true,
         live: true,
     };
     let record_failure = |code: &str, message: String| {

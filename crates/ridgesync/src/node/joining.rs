@@ -38,7 +38,8 @@ impl JoinSessions<'_> {
     async fn join_boards(&mut self, references: &[String]) -> Result<()> {
         let node = self.node;
         if resolve_boards(&node.view(), references, &[]).is_err() {
-            let options = SyncOptions { relay: false, names: true, live: false, ..self.options };
+            let options =
+                SyncOptions { relay: false, names: true, attachments: false, live: false, ..self.options };
             if !self.run_session(options, JoinStep::default()).await? {
                 return Ok(());
             }

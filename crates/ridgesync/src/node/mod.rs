@@ -141,6 +141,7 @@ impl Node {
         let host = SessionHost::new(writer, clock, identity.trust, &config, &info)
             .map(Arc::new)
             .map_err(|cause| Error::Io { action: "start the compute threads".into(), cause })?;
+        attachments::start_attachments(&host, lineage, access.clone());
         let network = Arc::new(Network {
             host,
             endpoint,
@@ -175,6 +176,7 @@ impl Node {
             access_groups::refresh_decrypted_boards(network.clone(), access.clone()),
         );
         network.spawn_task(shutdown.clone(), attachments::maintain_attachments(network.clone()));
+        network.spawn_task(shutdown.clone(), attachments::follow_references(network.clone()));
         let assignments = AssignmentFollower::load(
             network.host.clone(),
             access.clone(),
@@ -345,6 +347,7 @@ impl Node {
             drop(guard);
             context.replica.commit_if(&sealed, &preconditions, request_id.as_deref(), context.now)
         });
+        let write = self.track_references(operations, write);
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
 
@@ -418,7 +421,12 @@ impl Node {
             }
             result => result?,
         };
+        let attachments = self.get_attachment_usage().await?;
         let waiting = WaitingCounts {
+            unarchived_attachment_count: attachments.unarchived_count,
+            undelivered_attachment_count: attachments.undelivered_count,
+            requested_attachment_count: attachments.requested_count,
+            missing_attachment_count: attachments.missing_count,
             held_back_count: status.held_back_count,
             joining_board_count: status.joining_board_count,
             needs_snapshots: status.needs_snapshots,

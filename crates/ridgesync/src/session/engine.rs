@@ -25,6 +25,7 @@ const LOCAL_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
 pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
+    has_attachments: bool,
     output: Output,
     /// Created by the first call. The driver's future has many copies of the engine, and each call moves it.
     session: Option<Box<Session>>,
@@ -67,7 +68,14 @@ impl Engine {
                 handle.kind != SessionKind::Accepted,
             )
         };
-        Self { host, config, output, session: None, work_start: Instant::now() }
+        Self {
+            host,
+            config,
+            has_attachments: handle.options.attachments,
+            output,
+            session: None,
+            work_start: Instant::now(),
+        }
     }
 
     /// The session makes no more frames while this many bytes wait for the kernel.
@@ -191,12 +199,16 @@ impl Engine {
 
     fn take_session(&mut self, context: &Context<'_>) -> Box<Session> {
         let create_session = || {
-            Session::new(self.config, &self.host.hub, context)
+            let session = Session::new(self.config, &self.host.hub, context)
                 .with_codec(self.host.codec.clone())
                 .with_device_name(&self.host.device_name)
                 .with_grant_hash(crate::restricted::compute_grant_hash)
-                .with_device_names(self.host.clone())
-                .with_attachments(self.host.attachments.clone())
+                .with_device_names(self.host.clone());
+            if self.has_attachments {
+                session.with_attachments(self.host.attachments.clone())
+            } else {
+                session
+            }
         };
         self.session.take().unwrap_or_else(|| Box::new(create_session()))
     }

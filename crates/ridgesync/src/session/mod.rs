@@ -89,8 +89,7 @@ impl SessionHost {
         let wakeups = hub_version.clone();
         let wake_sessions = move || wakeups.send_modify(|_| ());
         let release_space = writer.create_space_releaser();
-        let attachments =
-            Attachments::load(config, info.is_archive, clock.clone(), wake_sessions, release_space);
+        let attachments = Attachments::load(config, info, clock.clone(), wake_sessions, release_space);
         Ok(Self {
             attachments: Arc::new(attachments),
             writer,

@@ -46,10 +46,14 @@ pub struct BackupReport {
     pub info: DeviceInfo,
     /// The length of all its files.
     pub total_bytes: u64,
+    /// The attachments that it has intact.
+    pub attachment_count: u64,
+    /// Those of which it has only a part: downloads, and damaged copies of other devices' attachments on a tablet.
+    pub incomplete_attachment_count: u64,
 }
 
 /// Writes a data directory with every write that `data_directory` had acknowledged at the call, and verifies each checksum
-/// of its store and its attachments. The node keeps running, if it does. `on_progress` gets the copied and the total bytes of the database.
+/// of its store and its attachments. It fails if an attachment that the device must have is missing. The node keeps running, if it does. `on_progress` gets the copied and the total bytes of the database.
 ///
 /// `output_directory` must be missing or empty, and a failure leaves it empty. It gets the device's identity last, so no
 /// node starts on an interrupted backup.
@@ -72,7 +76,12 @@ pub fn create_backup(
             }
         }
     }
-    result.map(|total_bytes| BackupReport { info, total_bytes })
+    result.map(|(total_bytes, copied)| BackupReport {
+        info,
+        total_bytes,
+        attachment_count: copied.complete_count,
+        incomplete_attachment_count: copied.incomplete_count,
+    })
 }
 
 fn lock_output_directory(data_directory: &Path, output_directory: &Path) -> Result<DirectoryLock> {
@@ -101,13 +110,13 @@ fn lock_output_directory(data_directory: &Path, output_directory: &Path) -> Resu
     Ok(lock)
 }
 
-/// Returns the number of bytes.
+/// Returns the number of bytes, and those of attachments.
 fn copy_data_directory(
     source: &Path,
     lock: &DirectoryLock,
     info: &DeviceInfo,
     on_progress: &mut dyn FnMut(u64, u64),
-) -> Result<u64> {
+) -> Result<(u64, attachments::CopiedAttachments)> {
     let target = &lock.path;
     let copy_named = |name: &Path| copy_path(&source.join(name), &target.join(name));
     let store_directory = Path::new(STORE_DIRECTORY_NAME);
@@ -121,20 +130,22 @@ fn copy_data_directory(
         verify_store(lock, info).map_err(|error| describe_failure(error, source, target))?;
     }
     for name in list_names(source)? {
-        let is_omitted = has_prefix(&name, &OMITTED_PREFIXES) || has_prefix(&name, &UNRECOVERED_PREFIXES);
+        let is_omitted = has_prefix(&name, &OMITTED_PREFIXES)
+            || has_prefix(&name, &UNRECOVERED_PREFIXES)
+            || has_prefix(&name, &[attachments::NAME_PREFIX]);
         if !is_omitted
             && ![STORE_DIRECTORY_NAME, MIRROR_FILE_NAME, IDENTITY_FILE_NAME].map(OsStr::new).contains(&&*name)
         {
             copy_named(name.as_ref())?;
         }
     }
-    verify_attachments(source, target)?;
+    let copied = attachments::copy_attachments((source, target), info.is_archive, copy_named)?;
     let identity_path = target.join(IDENTITY_FILE_NAME);
     let identity = Identity::read_file(source)?.1;
     sync_directory(&target.join(store_directory))
         .and_then(|()| sync_directory(target))
         .and_then(|()| replace_file(&identity_path, &identity))
-        .map(|()| measure_path(target))
+        .map(|()| (measure_path(target), copied))
         .map_err(Error::for_path("write to", target))
 }
 
@@ -180,19 +191,6 @@ fn copy_database(source: &Path, target: &Path, on_progress: &mut dyn FnMut(u64, 
             .map_err(|error| describe_failure(error.into(), source, target)),
         Err(_) => DatabaseSnapshot::FILE_NAMES.into_iter().try_for_each(copy_store_file),
     }
-}
-
-fn verify_attachments(source: &Path, target: &Path) -> Result<()> {
-    let damaged_name =
-        attachments::find_damaged_file(target).map_err(Error::for_path("read the attachments of", target))?;
-    damaged_name.map_or(Ok(()), |name| {
-        Err(Error::Io {
-            action: format!("copy {}", source.join(attachments::DIRECTORY_NAME).join(name).display()),
-            cause: io::Error::other(
-                "the attachment is damaged. Keep the earlier backups. Stop the node, and take that file from one of them or remove it",
-            ),
-        })
-    })
 }
 
 /// Changes neither the database, which may have an earlier format, nor the record of its lost commits.

@@ -13,7 +13,7 @@ fn malformed_bodies_and_unknown_keys_are_refused_by_every_endpoint() {
     let device = fleet.start_device("tablet");
     let nested = format!(r#"{{"ops":{}"#, "[".repeat(100_000));
     let takes_json = |line: &&String| {
-        !line.starts_with("GET") && !line.contains("/v1/blobs") && !line.ends_with("/v1/bundles/import")
+        !line.starts_with("GET") && !line.contains("/v1/blob") && !line.ends_with("/v1/bundles/import")
     };
     for request_line in list_operations().iter().filter(takes_json) {
         let request_line = &request_line

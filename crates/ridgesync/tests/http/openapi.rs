@@ -134,6 +134,8 @@ fn every_operation_matches_its_description() {
         "GET /v1/transactions/{id}/holders",
         "GET /v1/blobs/{hash}/status",
         "DELETE /v1/blobs/{hash}?force=true",
+        "GET /v1/blob-requests",
+        "DELETE /v1/blob-requests/{hash}",
         "GET /v1/links",
         "GET /v1/sessions",
         "GET /v1/peers",

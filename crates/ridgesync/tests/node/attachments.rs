@@ -212,8 +212,10 @@ async fn a_bundle_replaces_the_damaged_copy_of_an_archive_that_it_adds_again() {
     change_byte(&archive, 70_000);
     add_content(&author, 100_000).await;
     let carry_bundle = async |source: &Node, receiver: &Node| {
-        let (file, path) =
-            (source.export_bundle(Default::default()).await.unwrap(), fleet.get_path("bundle"));
+        let (file, path) = (
+            source.export_bundle(Default::default()).await.unwrap(),
+            fleet.get_path(&format!("{}.bundle", source.info().name)),
+        );
         tokio::task::block_in_place(|| file.save_as(&path)).unwrap();
         receiver.import_bundle(fs::File::open(path).unwrap(), None).await.unwrap();
     };

@@ -2,12 +2,15 @@
 //!
 //! Each side states its offers and requests. The `receiver` chooses among the peer's offers, and the `sender` fills an idle link.
 
+mod generations;
+mod peer_requests;
 mod receiver;
 mod sender;
 mod store;
 
 use std::sync::Arc;
 
+use self::generations::GenerationExchange;
 use self::receiver::Receiver;
 use self::sender::Sender;
 pub use self::store::{Admission, AttachmentStore, Downloader, OfferScope};
@@ -28,7 +31,14 @@ pub(super) struct Allowance {
 
 /// The requests of other devices that a session passes on, and downloads for.
 #[derive(Clone, Copy, PartialEq)]
-enum CarriedRequests {
+struct CarriedRequests {
+    scope: RequestScope,
+    /// Whether it leaves those to a crew mate that none has declined.
+    is_delegated: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum RequestScope {
     None,
     /// The peer is an archive, or is nearer to one. What an archive lacks need not come from there.
     OfTablets,
@@ -36,13 +46,21 @@ enum CarriedRequests {
 }
 
 impl CarriedRequests {
-    fn contains(self, request: AttachmentRequest) -> bool {
-        request.hop_count == 0 || self == Self::All || (self == Self::OfTablets && !request.is_for_archive())
+    fn contains(self, request: AttachmentRequest, store: &dyn AttachmentStore) -> bool {
+        let is_in_scope = match self.scope {
+            RequestScope::None => false,
+            RequestScope::OfTablets => !request.is_for_archive(),
+            RequestScope::All => true,
+        };
+        request.hop_count == 0 || (is_in_scope && (!self.is_delegated || store.is_declined(request.id)))
     }
 }
 
 pub(super) struct AttachmentExchange {
     store: Arc<dyn AttachmentStore>,
+    generations: GenerationExchange,
+    /// Whether the last poll has waited for the peer's generations.
+    is_blocked: bool,
     sender: Sender,
     receiver: Receiver,
     /// The peer's statements that this side waits for, since they answer its first ones.
@@ -51,7 +69,14 @@ pub(super) struct AttachmentExchange {
 
 impl AttachmentExchange {
     pub fn new(store: Arc<dyn AttachmentStore>, session_id: u64) -> Self {
-        Self { store, sender: Sender::default(), receiver: Receiver::new(session_id), awaited_count: 0 }
+        Self {
+            store,
+            generations: GenerationExchange::default(),
+            is_blocked: false,
+            sender: Sender::default(),
+            receiver: Receiver::new(session_id),
+            awaited_count: 0,
+        }
     }
 
     pub fn receive_message(
@@ -85,6 +110,11 @@ impl AttachmentExchange {
                 self.receiver.remove_offer(id, store, inputs);
                 self.sender.repeat_request(id);
             }
+            AttachmentMessage::Generations(generations) => {
+                self.generations.handle_message(generations, store, inputs)
+            }
+            AttachmentMessage::Dropped(ids) => ids.into_iter().for_each(|id| self.sender.repeat_request(id)),
+            AttachmentMessage::Declined(ids) => store.record_declines(ids),
         }
     }
 
@@ -96,7 +126,12 @@ impl AttachmentExchange {
         channel: &mut Channel,
     ) {
         let store = &*self.store;
-        let Some(inventory) = peer.inventory.as_ref().filter(|_| allowance.is_current) else { return };
+        self.generations.poll_transmit(store, channel);
+        self.is_blocked = self.generations.is_waiting(inputs);
+        let Some(inventory) = peer.inventory.as_ref().filter(|_| allowance.is_current && !self.is_blocked)
+        else {
+            return;
+        };
         let (own_count, peer_count) =
             (inputs.state.freshness().lag().archive_hop_count, inventory.archive_hop_count);
         let is_local = !channel.link.is_uplink();
@@ -110,11 +145,12 @@ impl AttachmentExchange {
             _ => OfferScope::Own,
         };
         let is_on_path = is_local || !is_nearer(peer_count, own_count);
-        let carried = match inputs.is_relaying() && !allowance.is_relay_delegated {
-            false => CarriedRequests::None,
-            true if is_on_path && !is_peer_archive => CarriedRequests::All,
-            true => CarriedRequests::OfTablets,
+        let request_scope = match inputs.is_relaying() {
+            false => RequestScope::None,
+            true if (is_on_path || is_archive) && !is_peer_archive => RequestScope::All,
+            true => RequestScope::OfTablets,
         };
+        let carried = CarriedRequests { scope: request_scope, is_delegated: allowance.is_relay_delegated };
         self.sender.poll_statement((scope, carried), allowance.is_link_idle, store, inputs, channel);
         let takes_unarchived = inputs.is_relaying() && (is_local || is_nearer(own_count, peer_count));
         let interest = receiver::Interest { carried, takes_unarchived };
@@ -129,7 +165,7 @@ impl AttachmentExchange {
 
     /// Whether the meeting may end: the peer has what it takes of the first offers, and this side what answers its first requests.
     pub fn is_settled(&self) -> bool {
-        self.sender.is_settled() && self.receiver.has_settled(self.awaited_count)
+        !self.is_blocked && self.sender.is_settled() && self.receiver.has_settled(self.awaited_count)
     }
 
     /// Whether the peer may still send an attachment that this device's users have requested.
@@ -152,9 +188,15 @@ impl Drop for AttachmentExchange {
 
 /// Answers `message` for a host that stores no attachments, so that the peer does not wait.
 pub(super) fn settle_unread(message: &AttachmentMessage, statement_count: &mut u32, channel: &mut Channel) {
-    if matches!(message, AttachmentMessage::Statement { .. }) {
-        *statement_count += 1;
-        send_message(AttachmentMessage::Settled(*statement_count), channel);
+    match message {
+        AttachmentMessage::Statement { .. } => {
+            *statement_count += 1;
+            send_message(AttachmentMessage::Settled(*statement_count), channel);
+        }
+        AttachmentMessage::Generations(_) => {
+            send_message(AttachmentMessage::Generations(Vec::new()), channel)
+        }
+        _ => {}
     }
 }
 

@@ -255,7 +255,7 @@ impl Receiver {
         let describe_offer = |&Offer { offer, statement_number, .. }: &Offer| {
             let hop_count = store.find_request(offer.id);
             let is_carried =
-                |hop_count| interest.carried.contains(AttachmentRequest { id: offer.id, hop_count });
+                |hop_count| interest.carried.contains(AttachmentRequest { id: offer.id, hop_count }, store);
             let is_taken = hop_count.is_some_and(is_carried)
                 || (!offer.is_archived && interest.takes_unarchived)
                 || inputs.state.role().is_archive();

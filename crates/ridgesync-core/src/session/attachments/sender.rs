@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::peer_requests::PeerRequests;
 use super::store::{AttachmentStore, OfferScope};
 use super::{CarriedRequests, send_message};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::wire::attachments::{
-    ARCHIVE_HOP_COUNT, AttachmentId, AttachmentMessage, AttachmentOffer, AttachmentRequest,
+    AttachmentId, AttachmentMessage, AttachmentOffer, AttachmentRequest,
 };
 
 /// The bytes in a frame on an uplink, on a local link, and on a local link with a large window.
@@ -34,8 +35,7 @@ pub(super) struct Sender {
     offered: BTreeMap<AttachmentId, AttachmentOffer>,
     /// The hop count with which each open request was sent.
     requested: BTreeMap<AttachmentId, u8>,
-    /// The peer's requests that no offer has answered.
-    peer_requests: BTreeSet<AttachmentId>,
+    peer_requests: PeerRequests,
     has_new_requests: bool,
     /// The statements that were sent, that the meeting waits for, and that the peer has settled.
     sent_count: u32,
@@ -58,11 +58,7 @@ impl Sender {
         inputs: &Inputs<'_>,
     ) {
         self.has_new_requests |= !requests.is_empty();
-        self.peer_requests.extend(requests.iter().map(|request| request.id));
-        let count_hop = |request: AttachmentRequest| {
-            request.add_hop(inputs.state.role().is_archive(), inputs.is_relaying())
-        };
-        store.carry_requests(requests.into_iter().filter_map(count_hop).collect());
+        self.peer_requests.insert_requests(requests, store, inputs);
     }
 
     /// The peer forgets an offer once its `copy` is archived. So one that is evicted here and arrives again needs a new offer.
@@ -73,7 +69,7 @@ impl Sender {
         }
     }
 
-    /// The peer no longer has `id`, so it must get the request for that again.
+    /// The peer no longer has `id` or its request, so it must get that request again.
     pub fn repeat_request(&mut self, id: AttachmentId) {
         self.requested.remove(&id);
         self.stated = None;
@@ -93,7 +89,7 @@ impl Sender {
         store: &dyn AttachmentStore,
         channel: &mut Channel,
     ) {
-        match store.find_offer(id).filter(|offer| offset < offer.length) {
+        match store.find_offer(id).filter(|offer| offset < offer.length && !store.is_withheld(id)) {
             Some(offer) => _ = self.uploads.insert(id, Upload { offset, length: offer.length, is_awaited }),
             None => self.withdraw_offer(id, channel),
         }
@@ -135,6 +131,9 @@ impl Sender {
             return;
         }
         let is_polling = inputs.state.role().is_archive() && !inputs.config.is_peer_archive;
+        if is_polling && !self.has_stated_all && is_link_idle {
+            store.refresh_requests();
+        }
         // An archive's requests would otherwise add a round trip to every tablet's meeting.
         let is_required = !(self.has_stated_all || (is_polling && !inputs.config.is_dialer));
         if !is_link_idle || !has_window_room(channel) {
@@ -142,12 +141,10 @@ impl Sender {
             self.is_statement_due = is_required && (self.is_statement_due || has_content());
             return;
         }
-        let mut offers = Vec::from_iter(self.peer_requests.iter().filter_map(|id| store.find_offer(*id)));
+        let mut offers = self.peer_requests.take_answers(store);
+        self.peer_requests.poll_transmit(store, inputs, channel);
         let is_answer = self.has_new_requests && !offers.is_empty();
-        for offer in &offers {
-            self.offered.insert(offer.id, *offer);
-            self.peer_requests.remove(&offer.id);
-        }
+        self.offered.extend(offers.iter().map(|offer| (offer.id, *offer)));
         let mut unoffered = store.list_offers(scope);
         unoffered.retain(|offer| self.offered.get(&offer.id) != Some(offer));
         let is_complete = unoffered.len() <= MAX_OFFER_COUNT;
@@ -180,7 +177,8 @@ impl Sender {
                 true => UPLINK_FRAME_LENGTH,
                 false => channel.link.get_bulk_frame_length().unwrap_or(LOCAL_FRAME_LENGTH),
             };
-            let Some(bytes) = store.read_bytes(id, upload.offset, max_length.min(MAX_FRAME_LENGTH)) else {
+            let read_bytes = || store.read_bytes(id, upload.offset, max_length.min(MAX_FRAME_LENGTH));
+            let Some(bytes) = (!store.is_withheld(id)).then(read_bytes).flatten() else {
                 self.withdraw_offer(id, channel);
                 continue;
             };
@@ -206,7 +204,9 @@ impl Sender {
         let open = BTreeSet::from_iter(requests.iter().map(|request| request.id));
         self.requested.retain(|id, _| open.contains(id));
         requests.retain(|request| {
-            carried.contains(*request)
+            // Otherwise each new reference would cost a message in every live session.
+            !(is_polling && is_unlimited && *request == AttachmentRequest::new_direct(request.id))
+                && carried.contains(*request, store)
                 && self.requested.get(&request.id).is_none_or(|sent_count| request.hop_count < *sent_count)
         });
         if is_polling && !is_unlimited && !requests.is_empty() {
@@ -215,13 +215,17 @@ impl Sender {
             requests.truncate(MAX_ARCHIVE_REQUEST_COUNT.saturating_sub(self.requested.len()));
         }
         self.requested.extend(requests.iter().map(|request| (request.id, request.hop_count)));
-        requests.iter_mut().filter(|_| is_polling).for_each(|request| request.hop_count = ARCHIVE_HOP_COUNT);
+        requests
+            .iter_mut()
+            .filter(|_| is_polling)
+            .for_each(|request| *request = request.with_archive_hop_count());
         requests
     }
 
     fn withdraw_offer(&mut self, id: AttachmentId, channel: &mut Channel) {
         self.uploads.remove(&id);
         self.offered.remove(&id);
+        self.stated = None;
         send_message(AttachmentMessage::Unavailable(id), channel);
     }
 }

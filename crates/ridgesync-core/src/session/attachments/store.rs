@@ -1,7 +1,9 @@
 //! What sessions need from the host that stores attachments.
 
 use crate::DeviceId;
-use crate::session::wire::attachments::{AttachmentId, AttachmentOffer, AttachmentRequest};
+use crate::session::wire::attachments::{
+    ArchiveGeneration, AttachmentId, AttachmentOffer, AttachmentRequest,
+};
 
 /// Which of its attachments a device offers unasked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,14 +43,29 @@ pub enum Admission {
 /// The attachments of one device, outside its replica. All sessions share it, and calls may block on the disk. The host polls
 /// its sessions again when the version changes.
 pub trait AttachmentStore: Send + Sync {
-    /// Changes with the results of the next four methods.
+    /// Changes with the offers, the requests and the generations.
     fn get_version(&self) -> u64;
 
-    /// The complete attachments in `scope`.
+    /// Whether this device has an attachment or a request, or has ever exchanged generations.
+    fn is_in_use(&self) -> bool;
+
+    /// The latest known generation of each archive.
+    fn list_generations(&self) -> Vec<ArchiveGeneration>;
+
+    /// If one of `generations` is new, a tablet keeps and offers each copy until that is confirmed again.
+    fn merge_generations(&self, generations: &[ArchiveGeneration], is_from_archive: bool);
+
+    /// Whether `id` is kept from peers that do not request it, since no field refers to it.
+    fn is_withheld(&self, id: AttachmentId) -> bool;
+
+    /// The complete attachments in `scope` that are not withheld.
     fn list_offers(&self, scope: OfferScope) -> Vec<AttachmentOffer>;
 
     /// The attachment `id`, if it is complete.
     fn find_offer(&self, id: AttachmentId) -> Option<AttachmentOffer>;
+
+    /// Ends an archive's requests for the references that its boards no longer show.
+    fn refresh_requests(&self);
 
     /// This device's requests, and those that it carries.
     fn list_requests(&self) -> Vec<AttachmentRequest>;
@@ -58,6 +75,21 @@ pub trait AttachmentStore: Send + Sync {
 
     /// Carries those of `requests` whose attachments it lacks. Their hop counts include this device.
     fn carry_requests(&self, requests: Vec<AttachmentRequest>);
+
+    /// How many more requests it can carry without dropping one.
+    fn count_free_requests(&self) -> usize;
+
+    /// Whether the requested attachment `id` has been offered, and does not fit.
+    fn lacks_room(&self, id: AttachmentId) -> bool;
+
+    /// Records that a crew mate cannot download the requested attachments `ids`.
+    fn record_declines(&self, ids: Vec<AttachmentId>);
+
+    /// Whether `id` was among those.
+    fn is_declined(&self, id: AttachmentId) -> bool;
+
+    /// Records that a peer lacks these attachments. None stays withheld, and none that an archive lacks stays archived.
+    fn record_demand(&self, requests: &[AttachmentRequest], is_from_archive: bool);
 
     /// Records that a peer stores `offer`. A tablet's copy becomes archived only if it has the same `addition_id`.
     fn record_holder(&self, offer: AttachmentOffer);

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::DeviceId;
+
 /// A device carries a request that has passed fewer relays than this. It answers any.
 pub const MAX_REQUEST_HOP_COUNT: u8 = 3;
 
@@ -25,6 +27,15 @@ pub struct AttachmentOffer {
     pub is_archived: bool,
 }
 
+/// Names a period in which an archive has lost no attachment unnoticed. A confirmation holds until the next one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchiveGeneration {
+    /// The archive.
+    pub archive: DeviceId,
+    /// Greater for a later period. It is also the `addition_id` of the copies that need a new confirmation.
+    pub generation: u64,
+}
+
 /// An attachment that a device lacks and asks for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AttachmentRequest {
@@ -35,6 +46,11 @@ pub struct AttachmentRequest {
 }
 
 impl AttachmentRequest {
+    /// An archive's request that no relay carries.
+    pub fn new_direct(id: AttachmentId) -> Self {
+        Self { id, hop_count: ARCHIVE_HOP_COUNT + MAX_REQUEST_HOP_COUNT }
+    }
+
     /// Whether a relay carries it for an archive.
     pub fn is_for_archive(self) -> bool {
         self.hop_count > ARCHIVE_HOP_COUNT
@@ -42,7 +58,7 @@ impl AttachmentRequest {
 
     /// The request as an archive states it to a tablet.
     pub fn with_archive_hop_count(self) -> Self {
-        Self { hop_count: ARCHIVE_HOP_COUNT, ..self }
+        Self { hop_count: self.hop_count.max(ARCHIVE_HOP_COUNT), ..self }
     }
 
     /// The request as its receiver carries it, or `None` if that does not.
@@ -82,4 +98,10 @@ pub enum AttachmentMessage {
     },
     /// Ends a `Fetch`, and withdraws the offer.
     Unavailable(AttachmentId),
+    /// All that the sender knows. The first of a session is answered in kind.
+    Generations(Vec<ArchiveGeneration>),
+    /// The sender no longer carries these requests, and would if they were stated again.
+    Dropped(Vec<AttachmentId>),
+    /// The sender cannot download the attachments of these requests, so the receiver must not leave them to its leader.
+    Declined(Vec<AttachmentId>),
 }

@@ -7,7 +7,8 @@ use ridgesync_core::items::{BlobHash, BlobReference};
 use ureq::http::{Method, StatusCode};
 
 use super::{Client, Result, parse_response};
-use crate::attachments::AttachmentStatus;
+use crate::attachments::{AttachmentKey, AttachmentRequestInfo, AttachmentStatus};
+use crate::http::attachments::AttachmentRequestList;
 
 /// The answer to a request for an attachment.
 pub enum AttachmentResponse {
@@ -21,6 +22,21 @@ impl Client {
     /// `POST /v1/blobs`
     pub fn add_attachment(&self, file: &File) -> Result<BlobReference> {
         parse_response(&self.upload_file("/v1/blobs", &[], file)?)
+    }
+
+    /// `POST /v1/blobs?staged=true`
+    pub fn stage_attachment(&self, file: &File) -> Result<BlobReference> {
+        parse_response(&self.upload_file("/v1/blobs?staged=true", &[], file)?)
+    }
+
+    /// `GET /v1/blob-requests`
+    pub fn list_attachment_requests(&self) -> Result<Vec<AttachmentRequestInfo>> {
+        self.get_json("/v1/blob-requests").map(|list: AttachmentRequestList| list.requests)
+    }
+
+    /// `DELETE /v1/blob-requests/ID`
+    pub fn cancel_attachment_request(&self, key: AttachmentKey) -> Result<()> {
+        self.exchange(Method::DELETE, &format!("/v1/blob-requests/{key}"), &[], (), self.timeout).map(drop)
     }
 
     /// `GET /v1/blobs/HASH`
