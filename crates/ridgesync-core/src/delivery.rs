@@ -2,10 +2,11 @@
 
 use crate::codec::{DifferencePiece, SlotPosition};
 use crate::state::{
-    ArchiveTime, JoinRequest, KnownCut, Piece, Profile, RefillRequest, Report, SnapshotCut, StagingOptions,
-    StateTransfer,
+    ArchiveTime, EpochDelta, JoinRequest, KnownCut, Piece, Profile, RefillRequest, Report, SnapshotCut,
+    StagingOptions, StateTransfer,
 };
 use crate::store::peer_cache::CacheKey;
+use crate::store::staged_delta::{DeltaKind, StagingUpdate};
 use crate::types::board_set::Scope;
 use crate::types::serialization::serialize;
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
@@ -42,6 +43,8 @@ pub enum Delivery {
         /// The slots.
         piece: DifferencePiece,
     },
+    /// Bytes of a delta, or its versions.
+    Delta(DeltaDelivery),
     /// The cut has all that an archive had at this instant.
     ArchiveTime(ArchiveTime, DotSet),
     /// Dots that exist. Later sessions need not name their writers again.
@@ -142,6 +145,23 @@ pub enum Delivery {
     Cache(Vec<u8>, Option<Vec<u8>>),
     /// A session found these log entries damaged.
     Damaged(DotRange),
+}
+
+/// What a session has received of a delta.
+#[derive(Clone, Debug)]
+pub struct DeltaDelivery(pub(crate) DeltaNews);
+
+#[derive(Clone, Debug)]
+pub(crate) enum DeltaNews {
+    Staged(DeltaKind, StagingUpdate),
+    /// The complete delta on the active boards.
+    Decoded(Box<EpochDelta>),
+}
+
+impl From<DeltaNews> for Delivery {
+    fn from(news: DeltaNews) -> Self {
+        Self::Delta(DeltaDelivery(news))
+    }
 }
 
 /// The most urgent response that a session is in the middle of.

@@ -8,6 +8,7 @@ use super::log::sum_foreign_bytes;
 use super::tasks::cached_values::remove_cached_values;
 use super::tasks::gateway::{drop_gateway_boards, measure_cached_boards};
 use crate::state::{FallbackEvent, LogEvent, RelayEvent, SnapshotEvent};
+use crate::store::staged_delta::StagedDelta;
 use crate::store::{Store, StoreError};
 use crate::types::board_set::{BoardFilter, Scope};
 use crate::{BoardSet, DotSet};
@@ -62,9 +63,12 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Stages the removal of the peers' baselines and interrupted frames.
+    /// Stages the removal of the peers' baselines and interrupted frames and deltas.
     pub fn drop_cached_values(&mut self) -> Result<(), StoreError> {
-        self.run_staged(|staging, _| remove_cached_values(staging, ..))
+        self.run_staged(|staging, _| {
+            StagedDelta::remove_all(&mut staging.store)?;
+            remove_cached_values(staging, ..)
+        })
     }
 
     /// Stages the removal of the boards, the snapshots and the bundles that only other devices need.

@@ -7,6 +7,7 @@ mod alerts;
 mod assignments;
 mod board_updates;
 mod bundles;
+mod deltas;
 mod duplicates;
 mod full_disk;
 mod imports;

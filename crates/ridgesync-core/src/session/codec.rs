@@ -2,6 +2,7 @@
 
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_bulk, encode_bulk};
 use crate::items::{BoardMap, validate_slice};
+use crate::versions::{BoardChanges, DeltaContext, DeltaError, MAX_DELTA_LENGTH, decode_delta};
 use crate::{DecodeError, Entry};
 
 /// The encodings of entries in one session. Its decoders return only valid entries.
@@ -28,6 +29,16 @@ pub trait EntryCodec: Send + Sync {
     /// See [`decode_bulk`].
     fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         validate_entries(decode_bulk(bytes)?)
+    }
+
+    /// See [`decode_delta`].
+    fn decode_delta(
+        &self,
+        context: &DeltaContext<'_>,
+        bytes: &[u8],
+        base: &BoardMap,
+    ) -> Result<Vec<BoardChanges>, DeltaError> {
+        decode_delta(context, bytes, base, MAX_DELTA_LENGTH)
     }
 }
 

@@ -313,6 +313,7 @@ impl Components {
                 self.repair_demand.handle_request(&request, inputs, peer, channel);
                 self.serve.receive_request((stream, *request), inputs, peer, channel)?;
             }
+            Message::DeltaOffer(offer) => self.serve.delta_offer = Some(offer),
             Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
             Message::Response(stream, response) => {
                 match self.reassembly.insert_response(stream, response, &mut channel.deliveries)? {
@@ -521,6 +522,9 @@ impl Components {
             if request == Request::Names(None) && self.announce.has_partial_directory() {
                 self.unsent_names_stream = Some(stream);
             } else {
+                if let Some(offer) = self.fetch.get_delta_offer(stream) {
+                    channel.send(Message::DeltaOffer(offer.clone()));
+                }
                 channel.send(Message::Request(stream, Box::new(request)));
             }
         }

@@ -41,7 +41,7 @@ pub(super) fn is_large(entry: &Entry) -> bool {
 pub(super) struct FrameLength(usize);
 
 impl FrameLength {
-    fn take_next(&mut self) -> usize {
+    pub fn take_next(&mut self) -> usize {
         self.0 = (2 * self.0).clamp(COMPACT_FRAME_LENGTHS.0, COMPACT_FRAME_LENGTHS.1);
         self.0
     }

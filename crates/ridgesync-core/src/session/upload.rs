@@ -2,6 +2,7 @@
 
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
+use super::deltas::DeltaRequest;
 use super::frames::{EntryReader, EntryWriter, LARGE_VALUE_LENGTH};
 use super::notices::count_entries_before_notices;
 use super::source::Source;
@@ -48,6 +49,7 @@ impl UploadSource {
             (from.difference(state.archived()), state.custody().collect_unforwarded());
         // A response that was interrupted has followed an upload.
         let is_resumed = state.transfers().staged().is_some()
+            || DeltaRequest::is_interrupted(inputs)
             || !state.find_covered(state.active()).difference(state.whole()).is_subset(from);
         let (unarchived, mut headers) =
             (unarchived.filter_devices(|device| device != config.peer), Vec::new());

@@ -7,7 +7,9 @@ use std::cmp::Ordering;
 pub enum Work {
     /// The next frames of an urgent response, the rest of a join, or any response to an archive.
     Continuation,
-    /// A response that the peer needs to become current or to join boards.
+    /// The assembly of a delta, which reads no log and takes a tenth of the time of a plan.
+    Delta,
+    /// Any other response that the peer needs to become current or to join boards.
     CatchUp,
     /// Telling the peer what has changed.
     Announcement,

@@ -63,7 +63,7 @@ impl Event {
         match self {
             Self::Visibility(event) => {
                 use VisibilityEvent::*;
-                !matches!(event, Committed(_) | CommittedRange(_) | Advanced(..))
+                !matches!(event, Committed(_) | CommittedRange(_) | Advanced(..) | DeltaBaseTaken)
             }
             Self::Log(event) => matches!(event, LogEvent::Removed(_) | LogEvent::Dropped(_)),
             event => matches!(event, Self::Transfer(TransferEvent::Applied(_))),
@@ -80,6 +80,7 @@ impl Event {
                     VisibilityEvent::Installed { .. }
                         | VisibilityEvent::ReplayedWithGaps
                         | VisibilityEvent::AdditionsSubtracted(_)
+                        | VisibilityEvent::DeltaInstalled(_)
                 )
                 | Self::Transfer(TransferEvent::Applied(_))
                 | Self::Relay(RelayEvent::RefillRequested(..) | RelayEvent::JoinRequested { .. })

@@ -99,8 +99,8 @@ pub use self::transfers::StateTransfer;
 pub(crate) use self::transfers::{TransferEvent, Transfers};
 pub(crate) use self::upgrade::UpgradeEvent;
 pub(crate) use self::visibility::{
-    BasePiece, DetachedCommits, LoadedStep, PreparedBoards, SliceBatch, StoredPiece, UnlistedGap,
-    UnlistedTransactions, Visibility, VisibilityEvent,
+    BasePiece, DeltaTarget, DetachedCommits, EpochDelta, LoadedStep, PreparedBoards, SliceBatch, StoredPiece,
+    UnlistedGap, UnlistedTransactions, Visibility, VisibilityEvent,
 };
 use crate::alerts::AlertLog;
 use crate::items::{BoardMap, BoardState};

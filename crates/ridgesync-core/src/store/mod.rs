@@ -2,6 +2,7 @@
 
 pub mod memory_store;
 pub(crate) mod peer_cache;
+pub(crate) mod staged_delta;
 
 use crate::{DotRange, DotSet, Entry, EntryRef};
 

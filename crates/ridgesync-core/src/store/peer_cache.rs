@@ -54,6 +54,10 @@ pub(crate) enum CacheKey {
     BoundsBucket(u8),
     /// The progress of that download.
     BoundsDownload,
+    /// The delta that this tablet has in part, by the number of its kind.
+    StagedDelta(u8),
+    /// By that number and its index, some bytes of that delta.
+    DeltaPart(u8, u32),
     /// On an archive, the record of the epoch with this number.
     EpochRecord(u64),
 }
@@ -101,6 +105,8 @@ impl CacheKey {
             Self::BoundsBucket(index) => serialize(&(21_u8, index)),
             Self::BoundsDownload => vec![22],
             Self::EpochRecord(number) => serialize(&(50_u8, number)),
+            Self::StagedDelta(kind) => vec![60, kind],
+            Self::DeltaPart(kind, index) => serialize(&(61_u8, kind, index)),
         }
     }
 

@@ -179,6 +179,8 @@ define_durations! {
         max_encoding_ms = 10_000, 0..=20_000;
         /// A request that waits for another session's encoding checks this often.
         shared_transfer_interval_ms = 300, 50..=2_000;
+        /// A request waits this long for an epoch with its upload. It then gets a delta to an earlier one, or steps.
+        epoch_timeout_ms = 10_000, 0..=10_000;
         /// No request overtakes one that has waited this much longer.
         max_head_start_ms = 60_000, 0..=60_000;
         /// A group that shares a transfer waits this long after the first upload of a member for those of the others.
@@ -265,6 +267,8 @@ define_durations! {
         /// It adds a random part of this, so that the holders of a board do not all write the same repair. It is
         /// positive.
         repair_delay_spread_s = 24 * 3_600, 1..=48 * 3_600;
+        /// A tablet expects an epoch to include the entries that an archive has had for this long.
+        base_lag_s = 1_800, 0..=7_200;
         /// An open join request is renewed this often, so that relays keep it.
         join_renewal_s = 86_400, 600..=86_400;
         /// A round of a blocked tablet's wait ends with an archive time that is this much later.

@@ -23,6 +23,8 @@ pub struct Tuning {
     pub min_transfer_gain_bits: u8,
     /// A state transfer stands for at most this many bytes of entries.
     pub max_transfer_length: usize,
+    /// Boards whose slots have at least this many bytes are joined by a delta, which waits for an epoch.
+    pub min_join_delta_length: u64,
     /// Steps name the boards that they omit up to this count, so that the receiver covers all others.
     pub max_omitted_board_count: usize,
     /// Up to this count, the heads of a catch-up are entries that the requester shows or already follows. Above it, they
@@ -96,6 +98,7 @@ impl Default for Tuning {
             first_step_length: 8 << 10,
             min_transfer_gain_bits: 8,
             max_transfer_length: 128 << 20,
+            min_join_delta_length: 256 << 10,
             max_omitted_board_count: 256,
             max_exact_head_count: 128,
             max_push_count: 64,
@@ -142,6 +145,7 @@ impl Tuning {
             first_step_length: choose(1, [1, 256, default.first_step_length]),
             min_transfer_gain_bits: choose(2, [2, 0, default.min_transfer_gain_bits.into()]) as u8,
             max_transfer_length: choose(3, [512, default.max_transfer_length, 4_096]),
+            min_join_delta_length: choose(22, [512, 1, default.min_join_delta_length as usize]) as u64,
             max_omitted_board_count: choose(4, [0, 4, default.max_omitted_board_count]),
             max_exact_head_count: choose(16, [2, 0, default.max_exact_head_count]),
             max_push_count: choose(5, [0, default.max_push_count, 2]),
@@ -163,6 +167,7 @@ impl Tuning {
             },
             serve: ServeDurations {
                 min_shared_wait_ms: choose(10, [0, default.serve.min_shared_wait_ms as usize, 0]) as u64,
+                epoch_timeout_ms: choose(23, [0, default.serve.epoch_timeout_ms as usize, 100]) as u64,
                 max_urgent_delay_ms: choose(20, [0, default.serve.max_urgent_delay_ms as usize, 100]) as u64,
                 ..default.serve
             },

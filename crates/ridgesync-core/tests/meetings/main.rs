@@ -9,6 +9,7 @@ mod catch_up_memory;
 mod clocks;
 mod coalescing;
 mod compression;
+mod deltas;
 mod demands;
 mod derived_repairs;
 mod epochs;

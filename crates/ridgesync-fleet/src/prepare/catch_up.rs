@@ -245,7 +245,10 @@ pub fn prepare_catch_up(
         };
         let (shared_peers, now) = (Mutex::new(&mut peers), initial.convert_time(at));
         tablet_directories[..count].par_iter().enumerate().try_for_each(|(index, (device, directory))| {
-            let mut tablet = ridgesync::open_replica(directory)?;
+            // The maintenance after the meeting then keeps the base of a delta.
+            let mut tablet = ridgesync::open_replica_with(directory, |config| {
+                config.tuning.uses_epochs = period.uses_epochs
+            })?;
             let lock_peers = || shared_peers.lock().unwrap_or_else(PoisonError::into_inner);
             if period.is_first_contact {
                 let config = ReplicaConfig {

@@ -47,8 +47,13 @@ impl Invalidations {
             .map(|(board, _)| snapshots.get_cut(&snapshots.retained()[board]));
         let empty = select_boards(BoardSource::Log).next().map(|_| Cut::new());
         for cut in snapshots.list_staged_cuts(&staged).chain(retained).chain(&empty) {
-            self.replayed_cut = Some(self.replayed_cut.as_ref().unwrap_or(cut).meet(cut));
+            self.record_replay(cut);
         }
+    }
+
+    /// Notes that boards are about to replay the visible entries outside `cut`.
+    pub fn record_replay(&mut self, cut: &Cut) {
+        self.replayed_cut = Some(self.replayed_cut.as_ref().unwrap_or(cut).meet(cut));
     }
 
     /// Call it when the log loses or rewrites entries, or the visible cut is lowered.

@@ -54,7 +54,7 @@ use super::alerts::{expire_alerts, follow_alert_scopes};
 use super::duplicates::{index_released_entries, report_used_boards};
 use super::staging::Staging;
 use crate::Time;
-use crate::state::{RelayEvent, State};
+use crate::state::{RelayEvent, State, VisibilityEvent};
 use crate::store::{Store, StoreError};
 
 /// A task of [`Tasks::advance`].
@@ -190,6 +190,9 @@ impl Tasks {
         make_room_for_history(staging, wall_s)?;
         self.backlog_limit.run_check(staging, now)?;
         release_transient_state(staging, wall_s)?;
+        if staging.state.poll_delta_bases() {
+            staging.record(VisibilityEvent::DeltaBaseTaken)?;
+        }
         // Repairs precede the expiry of the values that they read.
         while repair_slots(staging, &mut self.repair, now)? {}
         self.slot_expiry.run_step(staging, now)?;

@@ -41,8 +41,10 @@ use self::requests::create_urgent_request;
 use self::turns::{get_turn_kind, release_turn, take_turn};
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
+use super::deltas::DeltaRequest;
 use super::hub::TurnKind;
 use super::streams::{CREW_BOARDS, CUSTODY, MAX_REPLICATED_COUNT, OFFERED_COPIES, Priority, UPLOAD};
+use super::wire::deltas::DeltaOffer;
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::state::State;
@@ -145,6 +147,11 @@ impl Fetch {
         is_released
     }
 
+    /// What precedes the request on the open `stream`.
+    pub fn get_delta_offer(&self, stream: Stream) -> Option<&DeltaOffer> {
+        self.streams.get(&stream)?.delta.as_ref()?.get_offer()
+    }
+
     pub fn is_awaiting(&self) -> bool {
         !self.streams.is_empty()
     }
@@ -211,7 +218,7 @@ impl Fetch {
         }
         // Shares of repairs precede the header while the request waits.
         let is_last = matches!(response, Response::End { .. }) && !open.outcome.is_cancelled;
-        let is_header = matches!(response, Response::Steps(_) | Response::Transfer(_));
+        let is_header = matches!(response, Response::Steps(_) | Response::Transfer(_) | Response::Delta(_));
         if stream == ACTIVE && (is_header || is_last) {
             let is_first = inputs.hub.lock_scheduler().start_response(inputs.hub.id, inputs.now.monotonic_ms);
             if is_header && !is_first {
@@ -521,7 +528,8 @@ impl Fetch {
                     Some((stream, inputs.now.monotonic_ms + inputs.get_tuning().turns.check_interval_ms));
                 return requests;
             }
-            self.open_stream(stream, &request, inputs, peer);
+            let delta = DeltaRequest::new((stream, &request), !followers.is_empty(), inputs, channel);
+            self.open_stream((stream, &request, delta), inputs, peer);
             requests.push((stream, request));
         }
         if index == RELAY && self.streams.is_empty() && self.reopen_unserved_boards(inputs.state) {
@@ -548,7 +556,12 @@ impl Fetch {
         !unserved.is_empty()
     }
 
-    fn open_stream(&mut self, stream: Stream, request: &Request, inputs: &Inputs<'_>, peer: &Peer) {
+    fn open_stream(
+        &mut self,
+        (stream, request, delta): (Stream, &Request, Option<DeltaRequest>),
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+    ) {
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
         let count = round.count_requests(stream) + 1;
         round.asked.insert(
@@ -589,7 +602,7 @@ impl Fetch {
         };
         path.into_iter().for_each(|path| inputs.hub.count_path(path));
         self.is_peer_archive = inputs.config.is_peer_archive;
-        self.streams.insert(stream, OpenStream::new(request.clone(), inputs.view.clone()));
+        self.streams.insert(stream, OpenStream::new(request.clone(), inputs.view.clone(), delta));
     }
 
     /// Cancels the streams that are obsolete or that another session serves, and those that the link no longer carries.
@@ -610,7 +623,9 @@ impl Fetch {
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
                 NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS | REPLACING_HISTORY => false,
                 OFFERED_COPIES => !inputs.is_relaying(),
-                stream if stream.is_urgent() => open.has_lost_transfer(inputs.state),
+                stream if stream.is_urgent() => {
+                    open.has_lost_transfer(inputs.state) || open.check_delta(inputs, channel)
+                }
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
             open.was_local = !channel.link.is_uplink();

@@ -9,6 +9,7 @@ use super::transfer::TransferReceiver;
 use crate::codec::{References, decode_dot_set};
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
+use crate::session::deltas::{DeltaReceiver, DeltaRequest, DeltaStatus};
 use crate::session::frames::{EntryReader, SlotReferences, read_references};
 use crate::session::names::decode_labels;
 use crate::session::streams::REPLACING_SNAPSHOTS;
@@ -21,6 +22,7 @@ pub struct OpenStream {
     pub request: Request,
     /// The state from which the request was made.
     pub view: View,
+    pub delta: Option<DeltaRequest>,
     receiver: Receiver,
     whole_entries: EntryReader,
     /// Whether those that precede the header refer to entries of this device's log.
@@ -55,16 +57,18 @@ enum Receiver {
     None,
     Steps(Box<StepReceiver>),
     Transfer(Box<TransferReceiver>),
+    Delta(Box<DeltaReceiver>),
     Snapshots(Box<SnapshotReceiver>, DeferredPieces),
     Slices(SliceReceiver),
 }
 
 impl OpenStream {
-    pub fn new(request: Request, view: View) -> Self {
+    pub fn new(request: Request, view: View, delta: Option<DeltaRequest>) -> Self {
         let (receiver, whole_entries, outcome) = (Receiver::None, EntryReader::default(), Outcome::default());
         Self {
             request,
             view,
+            delta,
             receiver,
             whole_entries,
             has_references: false,
@@ -96,6 +100,14 @@ impl OpenStream {
             && state.transfers().staged().is_none()
     }
 
+    /// Returns whether the arriving delta is of no use for the present state. The rest of its response is then ignored.
+    pub fn check_delta(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let Receiver::Delta(receiver) = &mut self.receiver else { return false };
+        receiver.check_state(inputs, channel);
+        self.outcome.is_discarded |= receiver.get_status() == DeltaStatus::Lost;
+        self.outcome.is_discarded
+    }
+
     pub fn receive_response(
         &mut self,
         (stream, response): (Stream, Response),
@@ -107,6 +119,12 @@ impl OpenStream {
             self.deliver_buffered(&mut channel.deliveries);
             if let (Receiver::Slices(receiver), false) = (&mut self.receiver, has_more) {
                 receiver.finish_run(&mut channel.deliveries);
+            }
+            match (&self.receiver, &self.delta) {
+                _ if has_more || self.outcome.is_cancelled => {}
+                (Receiver::Delta(receiver), _) => receiver.check_end()?,
+                (_, Some(delta)) => delta.record_other_response(&mut channel.deliveries),
+                _ => {}
             }
             (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
             return Ok(());
@@ -121,6 +139,7 @@ impl OpenStream {
         let uses_dictionary = match &self.receiver {
             Receiver::Steps(receiver) => receiver.uses_dictionary,
             Receiver::Transfer(receiver) => receiver.uses_dictionary,
+            Receiver::Delta(_) => self.has_references && matches!(response, Response::Entries(_)),
             Receiver::None => self.has_references,
             _ => false,
         };
@@ -140,7 +159,7 @@ impl OpenStream {
         match &mut self.receiver {
             Receiver::Steps(receiver) => receiver.deliver_entries(deliveries),
             Receiver::Snapshots(receiver, deferred) => receiver.deliver_pieces(deferred, deliveries),
-            Receiver::Transfer(_) | Receiver::Slices(_) | Receiver::None => {}
+            Receiver::Transfer(_) | Receiver::Delta(_) | Receiver::Slices(_) | Receiver::None => {}
         }
     }
 
@@ -185,6 +204,25 @@ impl OpenStream {
                 (self.whole_entries, *receiver) =
                     (EntryReader::new(references), Receiver::Transfer(Box::new(started)));
             }
+            (Response::Delta(header), request, receiver @ Receiver::None) => {
+                let delta = self.delta.as_mut().ok_or(SessionError::UnexpectedResponse(stream.0))?;
+                let date_joins = |boards: &BoardSet, channel: &mut Channel| {
+                    date_joins(boards.intersection(state.joining()), inputs, peer, channel)
+                };
+                self.has_announced_entries = matches!(request, Request::CatchUp(_));
+                let started = DeltaReceiver::new(*header, (delta, request, &self.view), date_joins, channel)?;
+                *receiver = Receiver::Delta(Box::new(started));
+            }
+            (Response::Slots(frame), _, Receiver::Delta(receiver)) => {
+                receiver.receive_bytes(frame.as_bytes(), inputs, channel)?;
+                self.outcome.reached = receiver.get_reached();
+                if receiver.get_status() == DeltaStatus::Lost {
+                    self.discard_response(stream, channel);
+                }
+            }
+            (Response::BoardHeads(rows), _, Receiver::Delta(receiver)) => {
+                receiver.receive_heads(rows, &mut channel.deliveries)?
+            }
             (Response::Snapshots(run), Request::Snapshots(request), receiver) => {
                 let current_boards =
                     date_joins(run.boards.intersection(state.joining()), inputs, peer, channel);
@@ -221,7 +259,11 @@ impl OpenStream {
                 receiver.receive_whole_entries(&frame, channel)?
             }
             (Response::Entries(frame), Request::Entries(_), _)
-            | (Response::Entries(frame), Request::CatchUp(_), Receiver::None | Receiver::Transfer(_)) => {
+            | (
+                Response::Entries(frame),
+                Request::CatchUp(_),
+                Receiver::None | Receiver::Transfer(_) | Receiver::Delta(_),
+            ) => {
                 let entries = self.whole_entries.decode_frame(&frame, channel)?;
                 if let Receiver::Transfer(receiver) = &mut self.receiver
                     && let Some(references) = receiver.get_references()

@@ -6,6 +6,7 @@ use super::needs::{
 };
 use super::neighborhood::request_neighborhood;
 use crate::session::channel::Inputs;
+use crate::session::deltas::DeltaRequest;
 use crate::session::hub::LinkState;
 use crate::session::sets::encode_heads;
 use crate::session::snapshot_hashes::list_staged_hashes;
@@ -173,6 +174,7 @@ fn request_active_boards(context: &RequestContext<'_>, scope: &BoardSet) -> Requ
             .any(needs_steps)
         && !state.role().is_gateway()
         && state.accepts_differences()
+        && !DeltaRequest::needs_steps(&context.inputs)
         && state.transfers().lost_count() < MAX_LOST_TRANSFER_COUNT;
     let purpose = ActiveBoards {
         is_gateway: state.role().is_gateway(),

@@ -53,13 +53,11 @@ impl Hub {
 
 impl Registration {
     /// The sealed epochs, unless `state` counts other entries of theirs as written off. They can be ahead of `state`.
-    #[allow(dead_code)]
     pub fn get_sealed_epochs(&self, state: &State) -> Option<SealedEpochs> {
         self.hub.get_sealed_epochs().filter(|sealed| sealed.has_write_offs_of(state))
     }
 
     /// Asks for an epoch with all archived entries. Call it at each poll while a request waits for one.
-    #[allow(dead_code)]
     pub fn request_epoch(&self) {
         self.hub
             .0

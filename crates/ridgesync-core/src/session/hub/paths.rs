@@ -36,6 +36,22 @@ define_paths! {
     TransferForwarded = "transfer_forwarded",
     /// A state transfer was sent whose frames serve all waiting requesters with the same boards.
     TransferShared = "transfer_shared",
+    /// A delta that refers to the requester's boards at its first epoch was sent from its start.
+    DeltaWithBase = "delta_with_base",
+    /// A delta with whole slots was sent from its start.
+    DeltaWithoutBase = "delta_without_base",
+    /// Boards were sent as they are at an epoch, in place of snapshots.
+    DeltaJoin = "delta_join",
+    /// An interrupted delta was continued.
+    DeltaResumed = "delta_resumed",
+    /// Entries of archives beyond its epoch were sent with a delta.
+    DeltaAccompanied = "delta_accompanied",
+    /// A tablet gave up a delta that its boards, its log or its base did not fit.
+    DeltaRefused = "delta_refused",
+    /// The bytes of a delta had another hash, or did not decode.
+    DeltaCorrupted = "delta_corrupted",
+    /// A request stopped waiting for an epoch with its upload.
+    EpochTimedOut = "epoch_timed_out",
     /// A request included the boards of other tablets on the local network.
     CrewScope = "crew_scope",
     /// A session waited for another tablet's download.

@@ -28,9 +28,11 @@ use self::scheduler::LinkScheduler;
 use self::upload_wait::CutUploads;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::{OutputQueue, SessionError};
+use super::deltas::DeltaReply;
 use super::link::ACK_INTERVAL_BYTES;
 use super::streams::{ACTIVE, CUSTODY, REFILL, SNAPSHOTS, Stream, UPLOAD};
 use super::upload::UploadSource;
+use super::wire::deltas::DeltaOffer;
 use super::wire::{Message, Request, Response};
 use super::work::{PendingWork, Work};
 use crate::store::StoreError;
@@ -60,6 +62,8 @@ pub(super) struct Serve {
     unfinished_start_ms: Option<i64>,
     /// The boards of the open request on `SNAPSHOTS`.
     joining_boards: BoardSet,
+    /// It is for the next request.
+    pub delta_offer: Option<DeltaOffer>,
 }
 
 /// The open responses in the other direction.
@@ -142,7 +146,8 @@ impl Serve {
         // A tablet whose other archive has failed asks late, but has waited since it connected.
         let is_first_catch_up = stream == ACTIVE && !self.scheduler.has_completed(ACTIVE);
         let since_ms = if is_first_catch_up { channel.link.start_ms } else { inputs.now.monotonic_ms };
-        let mut reply = Reply::new(request, since_ms, inputs, peer, channel);
+        let delta = self.delta_offer.take().and_then(|offer| DeltaReply::new(offer, inputs));
+        let mut reply = Reply::new((request, delta), since_ms, inputs, peer, channel);
         if stream == ACTIVE {
             self.unfinished_start_ms.take().into_iter().for_each(|start_ms| reply.rank.limit_start(start_ms));
         }
@@ -299,7 +304,11 @@ impl Serve {
         {
             return Ok(false);
         }
-        if !reply.poll_repairs(!self.written_lengths.contains_key(&stream), inputs, peer, channel)? {
+        if reply.poll_chosen_delta(inputs, channel) {
+            return Ok(true);
+        } else if !reply.poll_repairs(!self.written_lengths.contains_key(&stream), inputs, peer, channel)?
+            || reply.poll_epoch(inputs, peer, channel)
+        {
             return Ok(reply.peek_response().is_some());
         }
         Ok(!reply.poll_memory(stream, inputs, channel))

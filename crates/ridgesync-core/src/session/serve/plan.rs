@@ -8,6 +8,7 @@ use super::repairs::claim_leading_repairs;
 use crate::causality::Walker;
 use crate::entry::ENTRY_OVERHEAD_BYTES;
 use crate::items::has_untranslated_operation;
+use crate::session::archive_time::find_archive_time;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::history::{EntryHeader, History};
@@ -365,26 +366,7 @@ impl<'a> Plan<'a> {
 
     /// The latest time at which an archive had nothing outside `cut`.
     pub fn find_archive_time(&self, cut: &DotSet) -> Result<Option<ArchiveTime>, StoreError> {
-        let Inputs { state, store, now, .. } = self.inputs;
-        let archive_time = match (state.find_archive_time(cut, store, now.wall_s)?, &self.limit.view) {
-            (None, Some(view)) => state.find_own_time(cut, (&view.visible, view.time.wall_s), store)?,
-            (archive_time, _) => archive_time,
-        };
-        // The stamp of an omitted repair can be far before its commit, which has followed each view within `cut`.
-        let find_view_s = || {
-            let view = self
-                .inputs
-                .hub
-                .lock_recent_views()
-                .find_latest_view(state, |view| view.visible.is_subset(cut))?;
-            let age_s = now.monotonic_ms.saturating_sub(view.time.monotonic_ms) / 1_000;
-            Some(view.time.wall_s.min(now.wall_s.saturating_sub(age_s)))
-        };
-        Ok(archive_time.map(|archive_time| {
-            let view_s = (archive_time.time_s < now.wall_s).then(find_view_s).flatten();
-            let time_s = archive_time.time_s.max(view_s.unwrap_or(0));
-            self.inputs.add_disconnection(ArchiveTime { time_s, ..archive_time })
-        }))
+        find_archive_time(cut, self.limit.view.as_deref(), &self.inputs)
     }
 
     /// Narrows the scope of a neighborhood request to the boards on which this device is furthest ahead.

@@ -109,6 +109,11 @@ impl RepairWait {
         (!self.is_skipped).then(|| self.due_view.clone())
     }
 
+    /// The whole entries that this wait has sent.
+    pub fn get_handed_over(&self) -> &DotSet {
+        &self.handed_over
+    }
+
     /// The responses with the next share, if one is due.
     pub fn poll_share(
         &mut self,

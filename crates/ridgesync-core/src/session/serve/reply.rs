@@ -1,5 +1,7 @@
 //! One response, from its request to its last frame.
 
+mod delta;
+
 use std::collections::VecDeque;
 
 use super::backlog::Backlog;
@@ -16,6 +18,7 @@ use super::upload_wait::UploadWait;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::{choose_split_length, split_response};
 use crate::session::config::SessionError;
+use crate::session::deltas::DeltaReply;
 use crate::session::hub::Reservation;
 use crate::session::names::{encode_names, encode_renames};
 use crate::session::notices::send_required_notices;
@@ -45,6 +48,8 @@ pub struct Reply {
     membership: Option<Membership>,
     /// On an archive, from the end of the requester's upload until it is planned.
     repair_wait: Option<RepairWait>,
+    /// Until it is planned, if the request has offered a delta.
+    delta: Option<DeltaReply>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
     /// The entries that `source` holds.
@@ -74,9 +79,17 @@ struct SentCounts {
 
 impl Reply {
     /// `since_ms` is the time since which the peer has waited for the response.
-    pub fn new(request: Request, since_ms: u64, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
+    pub fn new(
+        (request, delta): (Request, Option<DeltaReply>),
+        since_ms: u64,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &Channel,
+    ) -> Self {
         let membership = match &request {
-            Request::CatchUp(request) => Membership::join_group(inputs, request, peer, channel),
+            Request::CatchUp(request) if delta.is_none() => {
+                Membership::join_group(inputs, request, peer, channel)
+            }
             _ => None,
         };
         let since_ms = membership.as_ref().map_or(since_ms, |member| member.group.start_ms.min(since_ms));
@@ -90,7 +103,7 @@ impl Reply {
         };
         let upload_wait =
             UploadWait { start_ms: inputs.now.monotonic_ms, start_offset, start_count, entry_count };
-        Self { request: Some(request), rank, upload_wait, membership, ..Self::default() }
+        Self { request: Some(request), rank, upload_wait, membership, delta, ..Self::default() }
     }
 
     /// A response without a request, which sends the whole entries `dots`.
@@ -232,6 +245,7 @@ impl Reply {
             _ if stream == UNARCHIVED && !inputs.state.role().is_archive() => Work::Update,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
+            Some(_) if self.has_chosen_delta() => Work::Delta,
             // A mate's session has encoded the transfer, and the other archive must not repeat that.
             Some(_) if self.membership.as_ref().is_some_and(|member| member.group.is_closed()) => {
                 Work::Continuation
@@ -291,9 +305,13 @@ impl Reply {
         if report_private_boards(request, state.directory().private_boards(), channel) {
             return Ok(false);
         }
-        send_required_notices(Some(request), inputs, peer, channel)?;
+        // The requester compares the exclusions of an epoch on all boards.
+        send_required_notices(Some(request).filter(|_| !self.has_chosen_delta()), inputs, peer, channel)?;
         if self.needs_bounds() && !channel.send_time_context(inputs, Some(peer)) {
             return Ok(false);
+        }
+        if self.has_chosen_delta() {
+            return Ok(self.plan_delta(stream, inputs, peer, channel)?);
         }
         match request {
             Request::CatchUp(request) => {

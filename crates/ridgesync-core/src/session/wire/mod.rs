@@ -6,6 +6,7 @@
 pub mod alerts;
 pub mod attachments;
 pub mod bounds;
+pub mod deltas;
 pub mod demands;
 pub mod epochs;
 pub mod fallback;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 use self::alerts::{AlertMessage, AlertPositions, ScopeStatement, StatedScope};
 use self::attachments::AttachmentMessage;
 use self::bounds::RowsMessage;
+use self::deltas::{DeltaHeader, DeltaOffer};
 use self::demands::DemandMessage;
 use self::fallback::FallbackMessage;
 use self::lexicons::LexiconMessage;
@@ -154,6 +156,8 @@ pub(super) enum Message {
     Fallback(FallbackMessage),
     /// Precedes the first `StampBounds` of a session, if that has many rows.
     BoundRows(RowsMessage),
+    /// Precedes the `Request` that it is for.
+    DeltaOffer(DeltaOffer),
     /// Between archives. It needs no base.
     Epochs(epochs::EpochMessage),
 }
@@ -453,7 +457,7 @@ pub(super) enum Response {
     /// Entries of a step in stamp order, whole or trimmed, or those of a run of slices in dot order.
     StepEntries(Frame),
     Step(Step),
-    /// The next slots of a state transfer or of snapshots.
+    /// The next slots of a state transfer or of snapshots, or the next bytes of a delta.
     Slots(Frame),
     /// `(board, label)` pairs under zstd.
     Names(Vec<u8>),
@@ -471,6 +475,8 @@ pub(super) enum Response {
     References(Vec<u8>),
     /// The steps that follow start at this cut, since the earlier history exceeds the request's `byte_limit`.
     Truncated(SetRef<DotSet>),
+    /// Opens a delta, in place of `Steps` or `Snapshots`.
+    Delta(Box<DeltaHeader>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -605,6 +611,7 @@ impl Message {
                 visitor.visit_boards(boards)
             }
             Self::RefillRequest(request) => visitor.visit_dots(&mut request.dots),
+            Self::DeltaOffer(offer) => offer.visit_sets(visitor),
             Self::Request(_, request) => request.visit_sets(visitor),
             Self::Response(_, response) => response.visit_sets(visitor),
             _ => {}
@@ -669,6 +676,7 @@ impl Response {
                 visitor.visit_boards(&mut run.boards);
             }
             Self::Slices(slices) => slices.visit_sets(visitor),
+            Self::Delta(header) => header.visit_sets(visitor),
             Self::Step(step) => {
                 visitor.visit_cut(&mut step.archived);
                 visitor.visit_cut(&mut step.cut);

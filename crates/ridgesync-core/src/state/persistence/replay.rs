@@ -26,6 +26,7 @@ impl State {
         let saved_boards = load_boards(formats[0], store)?;
         self.restore_boards(&self.active().clone(), &saved_boards)?;
         formats[0].read_base_snapshots(self, store)?;
+        self.read_delta_bases(store)?;
         let mut records = Vec::new();
         store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
         for (key, record) in records {

@@ -62,6 +62,7 @@ impl State {
             self.write_board(board, store)?;
         }
         self.write_base_snapshots(store)?;
+        self.write_delta_bases(store)?;
         self.write_parts(store)
     }
 

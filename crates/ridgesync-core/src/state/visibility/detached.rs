@@ -99,8 +99,8 @@ impl State {
         }
     }
 
-    /// Returns those of `boards` on which `dots` have slices.
-    fn apply_outside_cut(
+    /// Applies the slices of `dots` to `boards`, and returns those that have any.
+    pub(super) fn apply_outside_cut(
         &mut self,
         dots: &DotSet,
         boards: &BoardSet,

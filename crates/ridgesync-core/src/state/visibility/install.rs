@@ -49,6 +49,7 @@ impl State {
         }
         self.attach_visible_commits();
         let replaced = sources.iter().filter(|(_, source)| *source != BoardSource::Shown);
+        replaced.clone().for_each(|(board, _)| self.visibility.delta_bases.remove_board(*board));
         self.replay_detached_commits(&replaced.map(|(board, _)| *board).collect(), store)?;
         let mut consumed = installed.clone();
         if self.needs_rebase() {

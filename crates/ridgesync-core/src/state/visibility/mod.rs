@@ -2,6 +2,8 @@
 
 mod base_piece;
 mod base_snapshots;
+mod delta;
+mod delta_bases;
 mod detached;
 mod gap_replay;
 mod install;
@@ -18,6 +20,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::base_piece::{BasePiece, StoredPiece};
 use self::base_snapshots::BaseSnapshots;
+pub(crate) use self::delta::{DeltaTarget, EpochDelta};
+use self::delta_bases::DeltaBases;
 pub(crate) use self::detached::DetachedCommits;
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::slice_batch::SliceBatch;
@@ -59,6 +63,8 @@ pub(crate) struct Visibility {
     client_boards: BoardMap,
     #[serde(skip)]
     base_snapshots: BaseSnapshots,
+    #[serde(skip)]
+    delta_bases: DeltaBases,
     /// How often this run has lowered `cut`.
     #[serde(skip)]
     lowering_count: u64,
@@ -106,6 +112,10 @@ pub(crate) enum VisibilityEvent {
     ForeignWritesRecovered(BoardSet),
     /// A tablet excludes each first copy by subtracting the amounts of the second.
     AdditionsSubtracted(Vec<(Dot, Dot)>),
+    /// The active boards take the versions of an epoch, and its cut enters the visible cut.
+    DeltaInstalled(Box<EpochDelta>),
+    /// A tablet keeps its present boards as the base of a later delta.
+    DeltaBaseTaken,
 }
 
 impl VisibilityEvent {
@@ -130,10 +140,12 @@ impl VisibilityEvent {
                 return state.create_boards(&boards, store).map(Some);
             }
             Self::SlotsRelabeled(relabelings) => return Ok(Some(state.relabel_slots(&relabelings))),
+            Self::DeltaInstalled(delta) => return state.install_delta(&delta, store).map(Some),
             Self::ReplayedWithGaps => return state.replay_with_gaps(store).map(Some),
             Self::AdditionsSubtracted(pairs) => {
                 return state.subtract_void_additions(&pairs, store).map(Some);
             }
+            Self::DeltaBaseTaken => state.take_delta_base(),
             Self::CutLowered(cut) => {
                 visibility.cut_before_lowering = visibility.cut_before_lowering.join(&visibility.cut);
                 state.lower_visible_cut(cut);
@@ -225,12 +237,14 @@ impl Visibility {
     pub(super) fn remove_board(&mut self, board: BoardId) {
         self.boards.remove(&board);
         self.board_heads.remove(&board);
+        self.delta_bases.remove_board(board);
     }
 
     /// Resets the active `board` to its row in the store, during a replay of the journal.
     pub(super) fn restore_board(&mut self, board: BoardId, saved: &SavedBoard) {
         self.boards.insert(board, saved.slots.clone());
         self.board_heads.insert(board, saved.heads.clone());
+        self.delta_bases.remove_board(board);
     }
 
     /// Sets the dependencies aside, unless this device already is a gateway.
@@ -301,12 +315,14 @@ impl State {
 
     /// Runs one step of `eviction`, which changes no slot. Returns whether it has evicted any.
     pub fn evict_slots(&mut self, eviction: &mut SlotEviction) -> bool {
-        let Visibility { boards, base_snapshots, .. } = &mut self.visibility;
+        let Visibility { boards, base_snapshots, delta_bases, .. } = &mut self.visibility;
         let replacements = eviction.run_step(boards, self.role.is_archive());
         for (board, slots) in &replacements {
             // A comparison with the evicted chunks would decompress them again.
             base_snapshots.rebase_piece(*board, &boards[board]);
             base_snapshots.rebase_piece(*board, slots);
+            delta_bases.rebase_pieces(*board, &boards[board]);
+            delta_bases.rebase_pieces(*board, slots);
             boards.insert(*board, slots.clone());
         }
         !replacements.is_empty()

@@ -101,6 +101,11 @@ impl SliceBatch {
         self.slices.iter().filter(is_foreign).map(|slice| slice.board)
     }
 
+    /// The slices on `board`, each with the stamp of its entry.
+    pub fn list_slices(&self, board: BoardId) -> impl Iterator<Item = (Stamp, &[u8])> {
+        self.find_slices(board).iter().map(|slice| (slice.stamp, &self.operations[slice.operations.clone()]))
+    }
+
     /// Returns the bytes applied.
     pub fn apply_slices(&self, board: BoardId, slots: &mut BoardState) -> usize {
         let slices = self.find_slices(board);
