@@ -7,7 +7,7 @@ use super::checksum::compute_slot_checksum;
 use crate::codec::delta::SlotClass;
 use crate::items::{BoardState, ItemKey, Slot};
 
-/// The slots in one chunk. An append to a shared board copies only the last chunk.
+/// The slots in one chunk. Clones of a board share its chunks.
 const CHUNK_LENGTH: usize = 32;
 
 const NO_VERSION: u32 = u32::MAX;
@@ -22,8 +22,10 @@ struct Contents {
     rows: Vec<Row>,
     /// The versions that a later one has replaced.
     earlier: Vec<Version>,
-    /// The slots in the order of their appending. Each chunk but the last has [`CHUNK_LENGTH`].
-    chunks: Vec<Arc<Vec<Slot>>>,
+    /// The slots in the order of their appending, [`CHUNK_LENGTH`] in each chunk.
+    chunks: Vec<Arc<[Slot]>>,
+    /// The slots that follow `chunks`, fewer than [`CHUNK_LENGTH`].
+    last_slots: Vec<Slot>,
     last_epoch: EpochNumber,
     slot_bytes: u64,
 }
@@ -32,7 +34,7 @@ struct Contents {
 #[derive(Clone, Copy)]
 pub(super) struct Row {
     pub key_hash: u64,
-    latest: Version,
+    pub latest: Version,
 }
 
 /// A slot from one epoch on.
@@ -127,6 +129,11 @@ impl BoardVersions {
         self.get_rows().iter().filter_map(move |row| self.find_version(row, epoch))
     }
 
+    /// Loads the replaced versions into the CPU's cache. Their chains would miss it at each step.
+    pub(super) fn prefetch_versions(&self) {
+        std::hint::black_box(self.0.earlier.iter().step_by(2).fold(0, |sum, version| sum ^ version.epoch));
+    }
+
     /// Whether a version may be later than `epoch`.
     pub(super) fn has_version_after(&self, epoch: EpochNumber) -> bool {
         self.0.last_epoch > epoch
@@ -197,7 +204,8 @@ impl Contents {
     #[inline]
     fn get_slot(&self, version: &Version) -> &Slot {
         let index = version.slot_index as usize;
-        &self.chunks[index / CHUNK_LENGTH][index % CHUNK_LENGTH]
+        &self.chunks.get(index / CHUNK_LENGTH).map_or(&self.last_slots[..], |chunk| chunk)
+            [index % CHUNK_LENGTH]
     }
 
     /// The index of the row with `key`, or else of the next one. No row before `start` has a key of at least `key`.
@@ -207,14 +215,13 @@ impl Contents {
     }
 
     fn push_slot(&mut self, slot: Slot) -> u32 {
-        if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK_LENGTH) {
-            self.chunks.push(Arc::default());
-        }
+        let index = self.chunks.len() * CHUNK_LENGTH + self.last_slots.len();
         self.slot_bytes += slot.as_bytes().len() as u64;
-        let start = (self.chunks.len() - 1) * CHUNK_LENGTH;
-        let chunk = Arc::make_mut(self.chunks.last_mut().expect("a chunk has room"));
-        chunk.push(slot);
-        u32::try_from(start + chunk.len() - 1).expect("a board has fewer than 2^32 versions")
+        self.last_slots.push(slot);
+        if self.last_slots.len() == CHUNK_LENGTH {
+            self.chunks.push(std::mem::take(&mut self.last_slots).into());
+        }
+        u32::try_from(index).expect("a board has fewer than 2^32 versions")
     }
 
     fn push_earlier(&mut self, version: Version) -> u32 {

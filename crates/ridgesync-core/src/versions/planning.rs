@@ -2,11 +2,16 @@
 
 use foldhash::{HashMap, HashMapExt};
 
+use super::board_versions::Version;
 use super::{BoardChanges, BoardVersions, DeltaContext, EpochNumber};
 use crate::codec::delta::{Anchor, ChangedItem, ChangedSlot, DeltaPlan, SlotClass};
+use crate::items::Slot;
 
 /// The bits of the filter that spares most unchanged slots a search among the changed items.
 const FILTER_BITS: usize = 1 << 20;
+
+/// A board's versions are prefetched if it has fewer than this many for each changed slot.
+const MAX_PREFETCH_FACTOR: usize = 32;
 
 /// An item with a changed slot. Items are told apart by the hashes of their keys, which the encoder verifies.
 #[derive(Default)]
@@ -16,68 +21,111 @@ struct Item {
     anchor: Option<(u8, u32)>,
 }
 
+/// The changed slots of a scope.
+struct Changes<'a> {
+    /// Ascending by board and key, each with the index of its item.
+    slots: Vec<(u32, ChangedSlot<'a>)>,
+    items: Vec<Item>,
+    /// By the hash of its key, the index of an item.
+    indices: HashMap<u64, u32>,
+    filter: Vec<u64>,
+    /// For each row with a version after the first epoch, on the boards with a base: the class and the slot at the first epoch.
+    earlier_bases: Vec<Option<(SlotClass, &'a Slot)>>,
+    tombstones: Vec<BoardChanges>,
+}
+
 /// The plan of the delta on `boards`, which are those of `context`, and the tombstones. Without `from`, it has every slot.
 pub(super) fn plan_delta<'a>(
     context: &DeltaContext<'_>,
     boards: &'a [BoardVersions],
     (from, to): (Option<EpochNumber>, EpochNumber),
 ) -> (DeltaPlan<'a>, Vec<BoardChanges>) {
-    let get_base_epoch = |board: u32| from.filter(|_| context.has_base(context.boards[board as usize]));
-    let (mut changes, mut tombstones, mut items) =
-        (Vec::new(), Vec::<BoardChanges>::new(), Vec::<Item>::new());
-    let (mut indices, mut filter) =
-        (HashMap::<u64, u32>::with_capacity(1 << 12), vec![0u64; FILTER_BITS / 64]);
-    let locate_bit = |hash: u64| (hash as usize % FILTER_BITS / 64, 1 << (hash % 64));
-    for (board, versions) in
-        (0..).zip(boards).filter(|(_, versions)| from.is_none_or(|from| versions.has_version_after(from)))
-    {
-        let (base_epoch, mut removed) = (get_base_epoch(board), Vec::new());
-        for row in versions.get_rows() {
-            let Some(version) = versions.find_version(row, to).filter(|version| Some(version.epoch) > from)
-            else {
-                continue;
-            };
-            if version.is_tombstone {
-                removed.extend(from.map(|_| versions.get_slot(version).key().into()));
-                continue;
-            }
-            let base = base_epoch
-                .and_then(|epoch| versions.find_slot(row, epoch))
-                .map(|version| versions.get_slot(version));
-            let index = *indices.entry(row.key_hash).or_insert(items.len() as u32);
-            items.extend((index as usize == items.len()).then(Item::default));
-            items[index as usize].change_count += 1;
-            changes.push((index, ChangedSlot { board, slot: versions.get_slot(version), base }));
-            let (word, bit) = locate_bit(row.key_hash);
-            filter[word] |= bit;
-        }
-        let board = context.boards[board as usize];
-        tombstones
-            .extend((!removed.is_empty()).then(|| BoardChanges { removed, ..BoardChanges::new(board) }));
-    }
-
+    let mut changes = list_changes(context, boards, (from, to));
     let (mut base_counts, mut candidates) = (vec![[0; SlotClass::COUNT]; boards.len()], Vec::new());
+    let mut earlier_bases = changes.earlier_bases.iter();
     for ((board, versions), counts) in (0..).zip(boards).zip(&mut base_counts) {
-        let Some(epoch) = get_base_epoch(board) else { continue };
+        let Some(from) = from.filter(|_| context.has_base(context.boards[board as usize])) else { continue };
         for row in versions.get_rows() {
-            let Some(version) = versions.find_slot(row, epoch) else { continue };
-            let (class, (word, bit)) = (version.class, locate_bit(row.key_hash));
-            counts[class as usize] += 1;
-            let Some(&index) = (filter[word] & bit != 0).then(|| indices.get(&row.key_hash)).flatten() else {
-                continue;
+            let base = match &row.latest {
+                latest if latest.epoch > from => {
+                    earlier_bases.next().copied().expect("list_changes has read the row")
+                }
+                latest => (!latest.is_tombstone).then(|| (latest.class, versions.get_slot(latest))),
             };
+            let Some((class, slot)) = base else { continue };
+            let (rank, (word, bit)) = (counts[class as usize], locate_bit(row.key_hash));
+            counts[class as usize] += 1;
+            let index = (changes.filter[word] & bit != 0).then(|| changes.indices.get(&row.key_hash));
+            let Some(&index) = index.flatten() else { continue };
             // A shown slot predicts the fields, and a changed one the first board.
-            let has_changed = versions.find_version(row, to).is_some_and(|version| version.epoch > epoch);
+            let has_changed = versions.find_version(row, to).is_some_and(|version| version.epoch > from);
             let preference = u8::from(class != SlotClass::Hidden) * 2 + u8::from(has_changed);
-            let best = &mut items[index as usize].anchor;
+            let best = &mut changes.items[index as usize].anchor;
             if best.is_none_or(|(other, _)| preference > other) {
                 *best = Some((preference, candidates.len() as u32));
-                let slot = versions.get_slot(version);
-                candidates.push((index, Anchor { board, class, rank: counts[class as usize] - 1, slot }));
+                candidates.push((index, Anchor { board, class, rank, slot }));
             }
         }
     }
-    (group_changes(&items, candidates, &changes, base_counts), tombstones)
+    (group_changes(&changes.items, candidates, &changes.slots, base_counts), changes.tombstones)
+}
+
+fn list_changes<'a>(
+    context: &DeltaContext<'_>,
+    boards: &'a [BoardVersions],
+    (from, to): (Option<EpochNumber>, EpochNumber),
+) -> Changes<'a> {
+    let is_later = |version: &Version| Some(version.epoch) > from;
+    let count_rows = |versions: &BoardVersions| match from {
+        Some(from) if !versions.has_version_after(from) => 0,
+        _ => versions.get_rows().iter().filter(|row| is_later(&row.latest)).count(),
+    };
+    let row_counts = Vec::from_iter(boards.iter().map(count_rows));
+    let row_count = row_counts.iter().sum();
+    let mut changes = Changes {
+        slots: Vec::with_capacity(row_count),
+        items: Vec::with_capacity(row_count),
+        indices: HashMap::with_capacity(row_count / 2),
+        filter: vec![0; FILTER_BITS / 64],
+        earlier_bases: Vec::with_capacity(row_count),
+        tombstones: Vec::new(),
+    };
+    for ((board, versions), row_count) in (0..).zip(boards).zip(row_counts).filter(|(_, count)| *count > 0) {
+        let (id, mut removed) = (context.boards[board as usize], Vec::new());
+        let base_epoch = from.filter(|_| context.has_base(id));
+        if base_epoch.is_some() && row_count * MAX_PREFETCH_FACTOR > versions.count_versions() {
+            versions.prefetch_versions();
+        }
+        for row in versions.get_rows().iter().filter(|row| is_later(&row.latest)) {
+            let base = base_epoch.and_then(|epoch| versions.find_slot(row, epoch));
+            let base = base.map(|version| (version.class, versions.get_slot(version)));
+            changes.earlier_bases.extend(base_epoch.map(|_| base));
+            let Some(version) = versions.find_version(row, to).filter(|version| is_later(version)) else {
+                continue;
+            };
+            let slot = versions.get_slot(version);
+            if version.is_tombstone {
+                removed.extend(from.map(|_| slot.key().into()));
+                continue;
+            }
+            let index = *changes.indices.entry(row.key_hash).or_insert(changes.items.len() as u32);
+            changes.items.extend((index as usize == changes.items.len()).then(Item::default));
+            changes.items[index as usize].change_count += 1;
+            changes.slots.push((index, ChangedSlot { board, slot, base: base.map(|(_, slot)| slot) }));
+            let (word, bit) = locate_bit(row.key_hash);
+            changes.filter[word] |= bit;
+        }
+        changes
+            .tombstones
+            .extend((!removed.is_empty()).then(|| BoardChanges { removed, ..BoardChanges::new(id) }));
+    }
+    changes
+}
+
+/// The word of [`Changes::filter`] that has the bit for `hash`, and that bit.
+#[inline]
+fn locate_bit(hash: u64) -> (usize, u64) {
+    (hash as usize % FILTER_BITS / 64, 1 << (hash % 64))
 }
 
 /// Orders `items` and their `changes` as a plan has them. Each of `candidates` and `changes` has the index of its item.

@@ -1,6 +1,6 @@
 //! The counters of a slot, against those of the receiver's shown supply.
 
-use super::items::{ELEMENT_OVERHEAD, ITEM_CLASS_COUNT, SharedState, SlotContext};
+use super::item_state::{ELEMENT_OVERHEAD, ITEM_CLASS_COUNT, SharedState, SlotContext};
 use super::layouts::LayoutSymbol;
 use super::plan::{NONE, mix_hash};
 use super::records::{ContentRecord, CounterRecord, ZERO_STAMP};

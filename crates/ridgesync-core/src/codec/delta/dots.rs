@@ -21,6 +21,8 @@ pub struct RowContext {
     /// The first of [`StampUse::boards`](super::stamps::StampUse) that a version has had, and any other board.
     pub home_board: BoardSymbol,
     other_board: BoardSymbol,
+    /// Its index among the rows with that home board.
+    pub home_index: u32,
     /// An earlier row that one of its items has.
     predecessor: u32,
     /// The uses by versions, which have dots.
@@ -46,17 +48,19 @@ struct DotCoder {
     writers: Vec<Dot>,
     /// For each device of the cut, its first element of `writers`.
     device_starts: Vec<usize>,
+    /// An encoder's results of [`DotCoder::find_writer`].
+    found_writers: foldhash::HashMap<WriterId, Option<(u32, u32)>>,
     /// By the index of a device in the cut, its index in `authors`, or [`NONE`].
     symbols: Vec<u32>,
     authors: Vec<Author>,
     /// By row, its index in `authors`, or [`NONE`].
     row_authors: Vec<u32>,
     frequencies: DenseCounts,
-    /// By board, its authors. The last one stays empty.
+    /// By board, its authors.
     board_authors: Vec<SparseCounts>,
     mixer: Mixer<1, 2>,
-    /// A known author, a new one, no dot, or a dot that the cut lacks.
     is_known_author: BitModel,
+    /// A new author, no dot, or a dot that the cut lacks.
     kinds: UnaryModel<2>,
     first_writers: UnaryModel<4>,
     first_sequences: [NumberModel; 8],
@@ -93,7 +97,7 @@ pub fn code_dots<C: Coder>(
 
 impl Default for RowContext {
     fn default() -> Self {
-        Self { home_board: NONE, other_board: NONE, predecessor: NONE, use_count: 0 }
+        Self { home_board: NONE, other_board: NONE, home_index: NONE, predecessor: NONE, use_count: 0 }
     }
 }
 
@@ -137,10 +141,9 @@ impl DotCoder {
     ) -> Result<Option<Dot>, DecodeError> {
         coder.set_column(Column::VersionWriters);
         let dot = source.unwrap_or_default();
-        let writer =
-            source.and_then(|dot| self.writers.binary_search_by_key(&dot.writer, |last| last.writer).ok());
-        let writer = writer.filter(|&index| dot.sequence <= self.writers[index].sequence);
-        let device = writer.map(|writer| self.device_starts.partition_point(|&start| start <= writer) - 1);
+        let indices = source.and_then(|dot| self.find_writer(dot.writer));
+        let (writer, device) =
+            indices.filter(|&(writer, _)| dot.sequence <= self.writers[writer].sequence).unzip();
         let known = device.map(|device| self.symbols[device]).filter(|&symbol| symbol != NONE);
         let source_dot = (writer.unwrap_or(0), dot.sequence);
         let symbol = if !self.authors.is_empty() && self.is_known_author.code_drifting(coder, known.is_some())
@@ -166,6 +169,17 @@ impl DotCoder {
             ));
         }
         Ok(Some(Dot { sequence, ..last }))
+    }
+
+    /// The indices of `writer` and of its device in the cut.
+    #[inline]
+    fn find_writer(&mut self, writer: WriterId) -> Option<(usize, usize)> {
+        let search_cut = || {
+            let index = self.writers.binary_search_by_key(&writer, |last| last.writer).ok()?;
+            Some((index as u32, self.device_starts.partition_point(|&start| start <= index) as u32 - 1))
+        };
+        let (index, device) = (*self.found_writers.entry(writer).or_insert_with(search_cut))?;
+        Some((index as usize, device as usize))
     }
 
     #[inline]

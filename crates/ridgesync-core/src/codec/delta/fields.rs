@@ -1,9 +1,8 @@
 //! The fields of a slot: their layout, and where each has its stamp, its value and its address from.
 
-use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::items::{ELEMENT_OVERHEAD, SharedState, SlotContext};
+use super::item_state::{ELEMENT_OVERHEAD, SharedState, SlotContext};
 use super::keys::{KeyModel, KeyRole};
 use super::layouts::{LayoutSymbol, NameSymbol};
 use super::plan::{NONE, mix_hash};
@@ -24,6 +23,9 @@ const NAME_CLASS_COUNT: usize = 16;
 const SLOT_CLASS_COUNT: usize = 12;
 /// The first field, or the previous field's [`Source`].
 const HISTORY_COUNT: usize = 6;
+
+/// A stamp can name this many of the item's latest stays as its origin.
+const MAX_ORIGIN_AGE: usize = 8;
 
 /// A field of the previous slot of the item.
 #[derive(Clone, Copy)]
@@ -52,11 +54,13 @@ struct SourceModels {
 }
 
 #[derive(Default)]
-pub struct FieldModel {
+pub struct FieldModel<'a> {
     has_same_layout: [[BitModel; 4]; SLOT_CLASS_COUNT],
     is_irregular: [[BitModel; 2]; 4],
     sources: [[[SourceModels; HISTORY_COUNT]; NAME_CLASS_COUNT]; SLOT_CLASS_COUNT],
     is_new_stamp: [BitModel; SLOT_CLASS_COUNT],
+    /// By the edits of a stay, by whether it is the oldest, and by whether the slot has the item.
+    is_origin: [[[BitModel; 4]; 4]; SLOT_CLASS_COUNT],
     has_value: [[BitModel; 2]; 2],
     has_known_value: BitModel,
     /// By whether the field has a value, and by the previous field's kind: predicted, the winner, unmoved, the latest other
@@ -65,12 +69,14 @@ pub struct FieldModel {
     keys: KeyModel,
     /// The item's fields before the current slot.
     previous_fields: Vec<KnownField>,
+    /// An encoder's fields of the current slot.
+    registers: Vec<Register<'a>>,
 }
 
-impl FieldModel {
+impl<'a> FieldModel<'a> {
     /// Makes `fields`, which the receiver's shown slot has, those of the item.
     #[inline]
-    pub fn load_base<'a>(&mut self, shared: &mut SharedState<'a, '_>, fields: &[StampedField<'a>]) {
+    pub fn load_base(&mut self, shared: &mut SharedState<'a, '_>, fields: &[StampedField<'a>]) {
         let layout = shared.records.layouts.observe_layout(fields.iter().map(|field| field.name));
         shared.item.layout = layout;
         for (index, field) in fields.iter().enumerate() {
@@ -90,12 +96,13 @@ impl FieldModel {
                 value: FROM_BASE | shared.records.base_values.len() as u32,
             });
             shared.records.base_values.push(field.value);
+            shared.records.primer.add_value(name, field.value);
         }
     }
 
     /// Codes the fields of `source`, whose keys are coded.
     #[inline]
-    pub fn code_fields<'a, C: Coder>(
+    pub fn code_fields<C: Coder>(
         &mut self,
         coder: &mut C,
         shared: &mut SharedState<'a, '_>,
@@ -104,7 +111,9 @@ impl FieldModel {
         record: &mut ContentRecord,
     ) -> Result<(), DecodeError> {
         let (board, class) = (shared.records.boards.get_id(slot.board), classify_slot(shared, slot));
-        let registers = SmallVec::<[Register<'a>; 8]>::from_iter(source.content.registers(board));
+        let mut registers = std::mem::take(&mut self.registers);
+        registers.clear();
+        source.content.registers(board).for_each(|field| registers.push(field));
         let winner = Location::find_winning_address(&source.locations);
         let classify_address =
             |field: &Register<'_>| classify_address(board, (&winner, &source.content.created), field);
@@ -137,11 +146,7 @@ impl FieldModel {
                 } else if repeated != NONE && models.is_repeated.code(coder, has_version(repeated)) {
                     (repeated, Source::Repeated)
                 } else {
-                    let stamp_use =
-                        StampUse::new(source.stamp, StampRole::Field, [slot.board, slot.previous_board]);
-                    let stamp_use = stamp_use
-                        .with_context(class)
-                        .with_pivot(shared.item.winner.map_or(NONE, |key| key.stamp));
+                    let stamp_use = self.code_origin(coder, shared, &source.stamp, (slot, class));
                     repeated = shared.code_stamp(coder, stamp_use, &mut self.is_new_stamp[class])?;
                     (repeated, Source::Other)
                 };
@@ -200,7 +205,37 @@ impl FieldModel {
                 });
             }
         }
+        self.registers = registers;
         Ok(())
+    }
+
+    /// Codes on which of the item's latest boards `stamp` was written, if on any. That predicts its time and its author.
+    #[inline]
+    fn code_origin(
+        &mut self,
+        coder: &mut impl Coder,
+        SharedState { item, .. }: &SharedState<'_, '_>,
+        stamp: &Stamp,
+        (slot, class): (&SlotContext, usize),
+    ) -> StampUse {
+        let mut stays = item.stays.iter().rev().take(MAX_ORIGIN_AGE).enumerate();
+        let origin = stays.find(|(age, stay)| {
+            let is_oldest = age + 1 == item.stays.len();
+            let model = &mut self.is_origin[class][stay.edit_class]
+                [usize::from(is_oldest) * 2 + usize::from(slot.is_located)];
+            model.code(coder, stay.period.contains(&stamp.to_bits()))
+        });
+        let context = match origin {
+            None if item.class == 0 => 0,
+            None => 1 + slot.skipped_count.min(2),
+            Some((0, _)) => {
+                4 + usize::from(slot.is_located) * 2 + usize::from(class == 0 || item.stays.len() > 1)
+            }
+            Some((age, _)) => 8 + (age - 1).min(2) * 2 + usize::from(age + 1 == item.stays.len()),
+        };
+        let stamp_use =
+            StampUse::new(*stamp, StampRole::Field, [origin.map_or(NONE, |(_, stay)| stay.board), NONE]);
+        stamp_use.with_context(context).with_pivot(item.winner.map_or(NONE, |key| key.stamp))
     }
 
     #[inline]
@@ -214,7 +249,11 @@ impl FieldModel {
         coder.set_column(Column::Shapes);
         let (layouts, previous, names) =
             (&mut shared.records.layouts, shared.item.layout, registers.iter().map(|field| field.name));
-        let known = if C::IS_ENCODER { layouts.find_layout(names.clone()) } else { None };
+        let known = match C::IS_ENCODER {
+            true if layouts.has_names(previous, names.clone()) => Some(previous),
+            true => layouts.find_layout(names.clone()),
+            false => None,
+        };
         if previous != 0
             && self.has_same_layout[class][previous as usize % 4].code(coder, known == Some(previous))
         {
@@ -251,13 +290,14 @@ impl FieldModel {
 #[inline]
 fn classify_slot(shared: &SharedState<'_, '_>, slot: &SlotContext) -> usize {
     let item = &shared.item;
-    let distance = slot.skipped_count.min(2);
+    let skipped = item.stays.iter().rev().skip(1).take(MAX_ORIGIN_AGE);
+    let distance = skipped.map(|stay| stay.edit_class).sum::<usize>().min(2);
     match item.class {
         4.. => 11,
         _ if !slot.is_first => 9 + usize::from(slot.is_located),
         0 if item.winner.is_some_and(|key| key.stamp & FROM_BASE != 0) => 0,
         0 => 1 + distance,
-        2 if distance == 0 && slot.board == item.birth_board => 4,
+        2 if distance == 0 && item.stays[0].board == item.birth_board => 4,
         2 => 5,
         _ => 6 + distance,
     }

@@ -4,29 +4,22 @@
 //! depends neither on the order of its slices nor on path compression: the keys, tallies and create stamps of slots, and the
 //! winning keys, fields and counters of shown items.
 
+use std::ops::RangeInclusive;
+
 use super::BASE_MISMATCH;
 use super::boards::{BoardSymbol, BoardTable};
 use super::counters::CounterModel;
-use super::fields::{FieldModel, KnownField};
+use super::fields::FieldModel;
+use super::item_state::{ITEM_CLASS_COUNT, SharedState, SlotContext, Stay};
 use super::keys::{KeyModel, KnownKey};
-use super::layouts::LayoutSymbol;
 use super::plan::{ChangedSlot, LengthBudget, NONE, SLOT_OVERHEAD, mix_hash};
-use super::records::{ContentRecord, FROM_BASE, Key, Records, SlotRecord, StampIndex, ZERO_STAMP};
+use super::records::{ContentRecord, FROM_BASE, Key, Records, SlotRecord};
 use super::stamps::{StampRole, StampUse};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, UnaryModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::items::{Birth, BoardState, ItemKey, Slot, SlotData, Tallies};
 use crate::{DecodeError, Stamp};
-
-/// A stamp can refer to this many of the item's latest ones.
-const MAX_STAMP_AGE: usize = 32;
-
-/// What a key, a field or a counter counts toward the decoded length of a delta, besides its bytes.
-pub const ELEMENT_OVERHEAD: usize = 32;
-
-/// The number of values of [`ItemState::class`].
-pub const ITEM_CLASS_COUNT: usize = 6;
 
 /// An item, with the changes that only an encoder has.
 pub struct ItemSource<'a, 'b> {
@@ -35,50 +28,6 @@ pub struct ItemSource<'a, 'b> {
     pub anchor: Option<(u32, &'a Slot)>,
     pub changes: &'b [ChangedSlot<'a>],
     pub compresses_paths: bool,
-}
-
-/// What both sides know of the current item.
-#[derive(Default)]
-pub struct ItemState {
-    /// 0 for a shown task of the receiver, 1 for a hidden one, 2 for a new task that was born in the scope, 3 for another,
-    /// and 4 or 5 for any other item that the receiver has or lacks.
-    pub class: usize,
-    pub birth_board: BoardSymbol,
-    /// [`NONE`] before the first slot of a new item.
-    pub created: StampIndex,
-    /// Its stamps so far.
-    pub stamps: Vec<StampIndex>,
-    pub keys: Vec<KnownKey>,
-    /// The winning key of the previous slot.
-    pub winner: Option<Key>,
-    /// The layout and the fields of the previous slot.
-    pub layout: LayoutSymbol,
-    pub fields: Vec<KnownField>,
-}
-
-/// What both sides know of the current slot.
-#[derive(Clone, Copy)]
-pub struct SlotContext {
-    pub board: BoardSymbol,
-    /// The board of the slot before it, or [`NONE`].
-    pub previous_board: BoardSymbol,
-    /// The number of compressed records between it and the previous slot with content.
-    pub skipped_count: usize,
-    /// Whether no earlier slot of the item in this delta has content.
-    pub is_first: bool,
-    pub is_last: bool,
-    /// It is known once its keys are coded.
-    pub is_located: bool,
-}
-
-/// The state that the models of an item's parts share.
-pub struct SharedState<'a, 'b> {
-    pub records: Records<'a>,
-    pub item: ItemState,
-    pub budget: &'b mut LengthBudget,
-    /// The checksum of what has been read from the base.
-    pub base_hash: u64,
-    ages: UnaryModel<8>,
 }
 
 #[derive(Default)]
@@ -103,30 +52,26 @@ pub struct ItemCoder<'a, 'b> {
     base: &'a [BoardState],
     slots: Box<SlotModel>,
     keys: Box<KeyModel>,
-    fields: Box<FieldModel>,
+    fields: Box<FieldModel<'a>>,
     counters: Box<CounterModel>,
     /// An encoder's parsed changes of the current item. A decoder has one empty element.
     sources: Vec<SlotData<'a>>,
-    /// The indices of those changes in the order of coding.
-    order: Vec<usize>,
+    /// The indices of those changes in the order of coding, each with its [`Stay::period`].
+    order: Vec<(usize, RangeInclusive<u64>)>,
     base_data: SlotData<'a>,
 }
 
 impl<'a, 'b> ItemCoder<'a, 'b> {
     pub fn new(boards: BoardTable, base: &'a [BoardState], budget: &'b mut LengthBudget) -> Self {
-        let (item, ages, slots, keys, fields, counters, order, base_data) = Default::default();
-        let shared = SharedState { records: Records::new(boards), item, budget, base_hash: 1, ages };
-        Self {
-            shared,
-            base,
-            slots,
-            keys,
-            fields,
-            counters,
-            sources: vec![SlotData::default()],
-            order,
-            base_data,
-        }
+        let (slots, keys, fields, counters, order, base_data) = Default::default();
+        let (shared, sources) = (SharedState::new(boards, budget), vec![SlotData::default()]);
+        Self { shared, base, slots, keys, fields, counters, sources, order, base_data }
+    }
+
+    /// Makes room for the stamps and values that `slot_count` slots usually have.
+    pub fn reserve_columns(&mut self, slot_count: usize) {
+        self.shared.records.stamp_uses.reserve(slot_count * 2);
+        self.shared.records.new_values.reserve(slot_count * 2);
     }
 
     /// Codes the slots of `item`.
@@ -155,7 +100,8 @@ impl<'a, 'b> ItemCoder<'a, 'b> {
         };
         for index in 0..=last_index {
             coder.check_input()?;
-            let source = if C::IS_ENCODER { self.order[index as usize] } else { 0 };
+            let (source, period) =
+                if C::IS_ENCODER { self.order[index as usize].clone() } else { (0, 0..=0) };
             (slot.previous_board, slot.is_last) = (slot.board, index == last_index);
             let board = self.code_board(
                 coder,
@@ -177,12 +123,16 @@ impl<'a, 'b> ItemCoder<'a, 'b> {
             };
             let use_count = self.shared.records.stamp_uses.len();
             slot.is_located = false;
+            self.shared.item.stays.push(Stay { board: slot.board, edit_class: 3, period });
             let content =
                 if is_compressed { None } else { Some(self.code_content(coder, source, base, &mut slot)?) };
             let new_count = (!is_compressed).then(|| self.shared.records.stamp_uses.len() - use_count);
             let tallies = self.code_tallies(coder, (source, item.key.birth), base, (&slot, new_count));
+            if !is_compressed {
+                self.shared.item.stays.clear();
+            }
             (slot.is_first, slot.skipped_count) =
-                if is_compressed { (slot.is_first, slot.skipped_count + 1) } else { (false, 0) };
+                (slot.is_first && is_compressed, self.shared.item.stays.len());
             if !C::IS_ENCODER {
                 self.shared.budget.add_length(SLOT_OVERHEAD)?;
                 let Records { slots, contents, .. } = &mut self.shared.records;
@@ -259,28 +209,30 @@ impl<'a, 'b> ItemCoder<'a, 'b> {
         let boards = &self.shared.records.boards;
         let get_board = |change: &ChangedSlot<'_>| boards.get_id(boards.get_scope_symbol(change.board));
         let mut has_one_key = item.anchor.is_none_or(|(_, anchor)| anchor.key() == item.key);
-        for (change, data) in item.changes.iter().zip(&mut self.sources) {
+        self.order.clear();
+        for (index, (change, data)) in item.changes.iter().zip(&mut self.sources).enumerate() {
             change.slot.parse_into(data);
+            let (board, mut arrival, mut last) = (Some(get_board(change)), 0, 0);
+            for key in &data.locations {
+                arrival = if key.board == board { key.stamp.to_bits() } else { arrival };
+                last = last.max(key.stamp.to_bits());
+            }
+            self.order.push((index, arrival..=if arrival == last { u64::MAX } else { last }));
             data.remove_arrival_key(get_board(change));
             has_one_key &= data.key() == item.key;
         }
-        self.order.clear();
-        self.order.extend(0..item.changes.len());
-        if item.changes.len() > 1 {
-            let get_rank = |&index: &usize| {
-                let winner = self.sources[index].locations.iter().max_by_key(|key| key.stamp.to_bits());
-                let is_located = winner.is_some_and(|key| key.board == Some(get_board(&item.changes[index])));
-                (winner.map(|key| key.stamp.to_bits()), is_located)
-            };
-            self.order.sort_by_key(get_rank);
-        }
+        // A slot that has the item follows the one that it has left with the same stamp.
+        self.order.sort_by_key(|(_, period)| match *period.end() {
+            u64::MAX => (*period.start(), true),
+            departure => (departure, false),
+        });
         has_one_key.then_some(()).ok_or(DecodeError::Malformed("two items of a delta have one hash"))
     }
 
     /// Whether the change at `index` can be sent as a compressed record.
     #[inline]
     fn can_compress(&self, item: &ItemSource<'a, '_>, index: usize) -> bool {
-        let (last_index, boards) = (self.order[self.order.len() - 1], &self.shared.records.boards);
+        let (last_index, boards) = (self.order[self.order.len() - 1].0, &self.shared.records.boards);
         let [board, last_board] = [index, last_index]
             .map(|index| boards.get_id(boards.get_scope_symbol(item.changes[index].board)));
         self.sources[index].can_copy_compressed(board, (last_board, &self.sources[last_index]))
@@ -380,6 +332,9 @@ impl<'a, 'b> ItemCoder<'a, 'b> {
         let new_class = new_count.unwrap_or(usize::from(slot.previous_board == NONE)).min(3);
         let added_count = model.slice_counts[context][origin][new_class]
             .code(coder, source.slice_count.wrapping_sub(base_count));
+        if let Some(stay) = shared.item.stays.last_mut() {
+            stay.edit_class = added_count.saturating_sub(2 - u64::from(was_shown)).min(2) as usize;
+        }
         let balance = i64::from(slot.is_located);
         let mut balances = if matches!(birth, Birth::Supply { .. }) { [0, balance] } else { [balance, 0] };
         let sources = [source.task_balance, source.supply_balance];
@@ -395,59 +350,5 @@ impl<'a, 'b> ItemCoder<'a, 'b> {
             task_balance: balances[0],
             supply_balance: balances[1],
         }
-    }
-}
-
-impl SharedState<'_, '_> {
-    /// Makes `stamp`, which the receiver has, one of the item's.
-    #[inline]
-    pub fn add_base_stamp(&mut self, stamp: &Stamp) -> StampIndex {
-        self.base_hash = mix_hash(
-            mix_hash(self.base_hash, stamp.compute_hash()),
-            stamp.dot().map_or(0, |dot| dot.writer.0 ^ u64::from(dot.sequence)),
-        );
-        if let Some(age) = self.find_age(stamp) {
-            return self.item.stamps[self.item.stamps.len() - 1 - age];
-        }
-        self.item.stamps.push(FROM_BASE | self.records.base_stamps.len() as u32);
-        self.records.base_stamps.push(*stamp);
-        self.item.stamps[self.item.stamps.len() - 1]
-    }
-
-    /// Codes the stamp of `stamp_use` as 0 or one of the item's, or else adds that use. `is_new` is the model of that choice.
-    #[inline]
-    pub fn code_stamp<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        stamp_use: StampUse,
-        is_new: &mut BitModel,
-    ) -> Result<StampIndex, DecodeError> {
-        let symbol = match C::IS_ENCODER {
-            true if stamp_use.stamp == Stamp::ZERO => Some(0),
-            true => self.find_age(&stamp_use.stamp).map(|age| age as u64 + 1),
-            false => None,
-        };
-        if is_new.code(coder, symbol.is_none()) {
-            self.budget.add_length(if C::IS_ENCODER { 0 } else { ELEMENT_OVERHEAD })?;
-            self.item.stamps.push(self.records.stamp_uses.len() as u32);
-            self.records.stamp_uses.push(stamp_use);
-            return Ok(self.item.stamps[self.item.stamps.len() - 1]);
-        }
-        let Some(age) = self.ages.code(coder, symbol.unwrap_or(0)).checked_sub(1) else {
-            return Ok(ZERO_STAMP);
-        };
-        let stamp = self.item.stamps.iter().rev().nth(age.min(MAX_STAMP_AGE as u64) as usize);
-        stamp.copied().ok_or(DecodeError::Malformed("a slot refers to a stamp that its item lacks"))
-    }
-
-    /// The number of the item's stamps that follow `stamp`.
-    #[inline]
-    fn find_age(&self, stamp: &Stamp) -> Option<usize> {
-        self.item
-            .stamps
-            .iter()
-            .rev()
-            .take(MAX_STAMP_AGE)
-            .position(|&index| self.records.has_version(index, stamp))
     }
 }

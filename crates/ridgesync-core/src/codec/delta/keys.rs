@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::boards::Exchange;
-use super::items::{ELEMENT_OVERHEAD, ITEM_CLASS_COUNT, SharedState, SlotContext};
+use super::item_state::{ELEMENT_OVERHEAD, ITEM_CLASS_COUNT, SharedState, SlotContext};
 use super::plan::NONE;
 use super::records::{
     ContentRecord, IS_RETRACTED, IS_SETTLED, IS_SUPERSEDED, Key, KeyRecord, LOST_MOVE, MARKED_UNDER,

@@ -68,6 +68,18 @@ impl LayoutTable {
         self.names.strings.get(name)
     }
 
+    /// Whether `layout` is that of `names`. It is faster than [`LayoutTable::find_layout`].
+    #[inline]
+    pub fn has_names<'a>(
+        &self,
+        layout: LayoutSymbol,
+        names: impl ExactSizeIterator<Item = &'a [u8]>,
+    ) -> bool {
+        let symbols = self.get_names(layout);
+        symbols.len() == names.len()
+            && symbols.iter().zip(names).all(|(&symbol, name)| self.get_name(symbol) == name)
+    }
+
     /// The symbol of the layout of `names`, if it has one. [`LayoutTable::code_layout`] may follow.
     #[inline]
     pub fn find_layout<'a>(&mut self, names: impl Iterator<Item = &'a [u8]>) -> Option<LayoutSymbol> {

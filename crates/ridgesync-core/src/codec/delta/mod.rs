@@ -10,9 +10,11 @@ mod counters;
 mod dots;
 mod fields;
 mod id_groups;
+mod item_state;
 mod items;
 mod keys;
 mod layouts;
+mod lexicon_texts;
 mod new_items;
 mod plan;
 mod rank_set;
@@ -22,6 +24,7 @@ mod stamps;
 mod values;
 
 use self::items::{ItemCoder, ItemSource};
+use self::new_items::NewKeys;
 use self::plan::LengthBudget;
 pub(crate) use self::plan::{
     Anchor, ChangedItem, ChangedSlot, DeltaModels, DeltaPlan, SLOT_OVERHEAD, SlotClass,
@@ -31,7 +34,7 @@ use super::columns::{Column, ColumnBits};
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use crate::DecodeError;
-use crate::items::{BoardState, ItemKey, Slot};
+use crate::items::{BoardState, Slot};
 use crate::types::prefetch::{PREFETCH_COUNT, prefetch_bytes};
 
 /// The error for a base that differs from the sender's.
@@ -82,20 +85,26 @@ fn encode_sections(
     anchors::encode_anchors(coder, plan)?;
     let (anchored, new_items) = plan.items.split_at(plan.items.partition_point(|item| item.anchor.is_some()));
     let get_first_slot = |item: &ChangedItem<'_>| plan.changes[item.changes.start as usize].slot;
-    let mut new_keys = Vec::<ItemKey<'_>>::with_capacity(new_items.len());
+    let (mut new_keys, mut slots) = (NewKeys::default(), Vec::new());
     for batch in new_items.chunks(PREFETCH_COUNT) {
-        prefetch_bytes(batch.iter().map(|item| &get_first_slot(item).as_bytes()[..1]));
-        new_keys.extend(batch.iter().map(|item| get_first_slot(item).key()));
+        slots.extend(batch.iter().map(get_first_slot));
+        prefetch_slots(&slots);
+        slots.drain(..).for_each(|slot| new_keys.push_key(slot.key()));
     }
-    let (order, boards) = new_items::encode_new_items(coder, models.boards, &new_keys)?;
+    let (order, boards) =
+        new_items::encode_new_items(coder, models.boards, &Vec::from_iter(new_keys.list_keys()))?;
     let order = Vec::from_iter(anchored.iter().chain(order.iter().map(|&index| &new_items[index as usize])));
     let budget = &mut LengthBudget::new(usize::MAX);
     let mut items = ItemCoder::new(boards, &[], budget);
-    for batch in order.chunks(PREFETCH_COUNT / 4) {
-        let changes = batch.iter().flat_map(|item| plan.get_changes(item));
-        prefetch_bytes(
-            changes.flat_map(|change| [change.slot].into_iter().chain(change.base)).map(Slot::as_bytes),
-        );
+    items.reserve_columns(plan.changes.len());
+    for batch in order.chunks(PREFETCH_COUNT / 2) {
+        std::hint::black_box(batch.iter().fold(0, |sum, item| sum ^ plan.get_changes(item)[0].board));
+        slots.clear();
+        for change in batch.iter().flat_map(|item| plan.get_changes(item)) {
+            slots.extend([change.slot, change.base.unwrap_or(change.slot)]);
+        }
+        slots.extend(batch.iter().filter_map(|item| Some(item.anchor?.slot)));
+        prefetch_slots(&slots);
         for item in batch {
             let (key, anchor) =
                 (get_first_slot(item).key(), item.anchor.map(|anchor| (anchor.board, anchor.slot)));
@@ -109,6 +118,12 @@ fn encode_sections(
     Ok(())
 }
 
+/// Loads `slots` into the CPU's cache: first their pointers, and then their bytes.
+fn prefetch_slots(slots: &[&Slot]) {
+    std::hint::black_box(slots.iter().map(|slot| slot.as_bytes().len()).sum::<usize>());
+    prefetch_bytes(slots.iter().map(|slot| slot.as_bytes()));
+}
+
 /// Codes the values and the stamps that `records` refer to. A decoder returns the values, and stores the stamps.
 fn code_columns(
     coder: &mut impl Coder,
@@ -116,7 +131,7 @@ fn code_columns(
     models: DeltaModels<'_>,
     budget: &mut LengthBudget,
 ) -> Result<values::DecodedValues, DecodeError> {
-    let values = values::code_values(coder, &records.new_values, models.lexicon, budget)?;
+    let values = values::code_values(coder, &records.new_values, (&records.primer, models.lexicon), budget)?;
     stamps::code_stamps(coder, &mut records.stamp_uses, records.boards.count_boards(), models.cut)?;
     Ok(values)
 }

@@ -11,6 +11,7 @@ use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::entropy::vocabulary::Interner;
 use crate::codec::models::id_patterns::{IdPatternModel, NumberedId};
 use crate::items::{Birth, ItemKey};
+use crate::types::prefetch::{PREFETCH_COUNT, prefetch_bytes};
 use crate::{BoardId, DecodeError};
 
 /// The ids of further patterns have no group.
@@ -22,7 +23,7 @@ const GAP_CLASS_COUNT: usize = 14;
 /// A birth board at most this far above that of the previous id can go as their distance.
 const MAX_BIRTH_DISTANCE: u32 = 7;
 
-/// Decoded keys.
+/// Keys whose ids are adjacent in memory.
 #[derive(Default)]
 pub struct NewKeys {
     ids: Vec<u8>,
@@ -123,6 +124,9 @@ fn code_keys<C: Coder>(
         let count = counts.code_count(coder, members.len());
         for index in 0..count {
             coder.check_input()?;
+            if let Some(batch) = members.get(index..).filter(|_| index % PREFETCH_COUNT == 0) {
+                prefetch_bytes(batch.iter().take(PREFETCH_COUNT).map(|&(_, index)| keys[index as usize].id));
+            }
             coder.set_column(Column::NewIds);
             let (prefix, key) = members
                 .get(index)
@@ -138,8 +142,7 @@ fn code_keys<C: Coder>(
             let birth = births.code(coder, key.birth, get_width(gap, GAP_CLASS_COUNT - 1), boards)?;
             if !C::IS_ENCODER {
                 budget.add_length(id.len() + SLOT_OVERHEAD / 2)?;
-                output.ids.extend_from_slice(id);
-                output.keys.push((output.ids.len(), birth));
+                output.push_key(ItemKey { id, birth });
             }
         }
     }
@@ -205,6 +208,12 @@ impl BirthModel {
 }
 
 impl NewKeys {
+    #[inline]
+    pub fn push_key(&mut self, key: ItemKey<'_>) {
+        self.ids.extend_from_slice(key.id);
+        self.keys.push((self.ids.len(), key.birth));
+    }
+
     pub fn list_keys(&self) -> impl Iterator<Item = ItemKey<'_>> {
         let mut start = 0;
         (self.keys.iter()).map(move |&(end, birth)| ItemKey {

@@ -6,7 +6,7 @@ use super::boards::{BoardSymbol, BoardTable};
 use super::layouts::{LayoutSymbol, LayoutTable, NameSymbol};
 use super::plan::{LengthBudget, NONE};
 use super::stamps::StampUse;
-use super::values::{DecodedValues, get_text};
+use super::values::{DecodedValues, Primer, get_text};
 use crate::items::{
     Address, Counter, ItemKey, Location, MoveState, Register, Slot, SlotData, Tallies, ValueRef,
 };
@@ -88,7 +88,7 @@ pub struct ContentRecord {
     pub counters: Range<usize>,
 }
 
-/// The structure of a delta. An encoder keeps only the stamp uses and the new values beyond the current item.
+/// The structure of a delta. An encoder keeps only the stamp uses, the primer and the new values beyond the current item.
 pub struct Records<'a> {
     pub boards: BoardTable,
     pub layouts: LayoutTable,
@@ -102,6 +102,7 @@ pub struct Records<'a> {
     pub base_stamps: Vec<Stamp>,
     pub base_values: Vec<ValueRef<'a>>,
     pub stamp_uses: Vec<StampUse>,
+    pub primer: Primer<'a>,
     /// A decoder has only the names.
     pub new_values: Vec<(NameSymbol, ValueRef<'a>)>,
 }
@@ -135,6 +136,7 @@ impl<'a> Records<'a> {
             base_stamps,
             base_values,
             stamp_uses,
+            primer: Primer::default(),
             new_values,
         }
     }

@@ -5,33 +5,51 @@ use super::stamps::{StampRole, StampUse};
 use crate::codec::entropy::numbers::{BitModel, NumberModel, UnaryModel, get_half_octave};
 use crate::codec::entropy::range_coder::Coder;
 use crate::types::stamp::TailElement;
-use crate::{DecodeError, Stamp};
+use crate::{DecodeError, Dot, Stamp, WriterId};
 
 const PACE_CLASS_COUNT: usize = 24;
+
+/// All of a use that its row depends on, unless its stamp has a tail. Reading the use after the sort would miss the CPU's cache.
+struct SortKey {
+    bits: u64,
+    has_tail: bool,
+    is_counter: bool,
+    writer: u64,
+    sequence: u32,
+    /// That of the use.
+    index: u32,
+}
 
 /// The distinct stamps of `uses`, ascending by time and dot, and for each use the index of its own.
 ///
 /// A counter has no dots, so its stamp takes the row of a version with the same time if there is one.
 pub fn build_table(uses: &[StampUse]) -> (Vec<Stamp>, Vec<u32>) {
-    let mut order =
-        Vec::from_iter((0u32..).zip(uses).map(|(index, stamp_use)| (stamp_use.stamp.to_bits(), index)));
-    order.sort_unstable_by_key(|&(bits, _)| bits);
+    let create_key = |(index, StampUse { stamp, role, .. }): (u32, &StampUse)| {
+        let Dot { writer, sequence } = stamp.dot().unwrap_or_default();
+        let (has_tail, is_counter) = (stamp.has_tail(), *role == StampRole::Counter);
+        SortKey { bits: stamp.to_bits(), has_tail, is_counter, writer: writer.0, sequence, index }
+    };
+    let get_stamp = |key: &SortKey| match key.has_tail {
+        true => uses[key.index as usize].stamp,
+        false => Stamp::from_bits(key.bits).with_dot(Some(Dot::new(WriterId(key.writer), key.sequence))),
+    };
+    let mut keys = Vec::from_iter((0..).zip(uses).map(create_key));
+    keys.sort_unstable_by_key(|key| key.bits);
     let (mut stamps, mut rows) = (Vec::<Stamp>::with_capacity(uses.len()), vec![NONE; uses.len()]);
-    for run in order.chunk_by_mut(|left, right| left.0 == right.0) {
-        if run.len() > 1 {
-            run.sort_unstable_by_key(|&(_, index)| {
-                let StampUse { stamp, role, .. } = uses[index as usize];
-                (stamp, role == StampRole::Counter, stamp.dot())
-            });
-        }
-        for &(_, index) in &*run {
-            let StampUse { stamp, role, .. } = &uses[index as usize];
-            let is_shared =
-                |last: &Stamp| last.is_same_version(stamp) || (*role == StampRole::Counter && last == stamp);
-            if !stamps.last().is_some_and(is_shared) {
-                stamps.push(*stamp);
+    for run in keys.chunk_by_mut(|left, right| left.bits == right.bits) {
+        match run.iter().any(|key| key.has_tail) {
+            true => {
+                run.sort_unstable_by_key(|key| (get_stamp(key), key.is_counter, key.writer, key.sequence))
             }
-            rows[index as usize] = stamps.len() as u32 - 1;
+            false => run.sort_unstable_by_key(|key| (key.is_counter, key.writer, key.sequence)),
+        }
+        for key in &*run {
+            let stamp = get_stamp(key);
+            let is_shared = |last: &Stamp| last.is_same_version(&stamp) || (key.is_counter && *last == stamp);
+            if !stamps.last().is_some_and(is_shared) {
+                stamps.push(stamp);
+            }
+            rows[key.index as usize] = stamps.len() as u32 - 1;
         }
     }
     (stamps, rows)

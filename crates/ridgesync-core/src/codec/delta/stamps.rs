@@ -9,6 +9,7 @@ use super::stamp_table::{build_table, code_times};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, code_tree};
 use crate::codec::entropy::range_coder::Coder;
+use crate::types::prefetch::PREFETCH_COUNT;
 use crate::{DecodeError, DotSet, Stamp};
 
 const ROLE_COUNT: usize = 5;
@@ -62,9 +63,7 @@ struct RowCoder {
     near_distances: [NumberModel; 3],
     used: RankSet,
     contexts: Vec<RowContext>,
-    /// By row, its index in the list of its first board.
-    board_indices: Vec<u32>,
-    /// By board, the rows whose first board it is.
+    /// By board, the rows whose home board it is.
     board_rows: Vec<Vec<u32>>,
     /// By birth board, the row of its earliest create, or [`NONE`].
     first_creates: Vec<u32>,
@@ -86,6 +85,10 @@ pub fn code_stamps<C: Coder>(
     let mut row_coder = RowCoder::new(stamps.len(), board_count);
     for (index, stamp_use) in uses.iter().enumerate() {
         coder.check_input()?;
+        if C::IS_ENCODER && index % PREFETCH_COUNT == 0 {
+            let batch = rows[index..].iter().take(PREFETCH_COUNT);
+            std::hint::black_box(batch.fold(0, |sum, &row| sum ^ row_coder.contexts[row as usize].use_count));
+        }
         coder.set_column(match stamp_use.role {
             StampRole::Create => Column::CreateStamps,
             StampRole::Winner | StampRole::Loser => Column::Stamps,
@@ -130,7 +133,6 @@ impl RowCoder {
             near_distances: Default::default(),
             used: RankSet::new(row_count),
             contexts: vec![RowContext::default(); row_count],
-            board_indices: vec![NONE; row_count],
             board_rows: vec![Vec::new(); board_count],
             first_creates: vec![NONE; board_count],
             previous_rows: [NONE; ROLE_COUNT],
@@ -156,7 +158,7 @@ impl RowCoder {
             stamp_use.role != StampRole::Counter,
             pivot.filter(|&pivot| pivot < row),
         ) {
-            self.board_indices[row as usize] = self.board_rows[board as usize].len() as u32;
+            context.home_index = self.board_rows[board as usize].len() as u32;
             self.board_rows[board as usize].push(row);
         }
         if let Some(first) =
@@ -197,7 +199,7 @@ impl RowCoder {
         if let Some(rows) = self.board_rows.get(board as usize).filter(|rows| is_used && !rows.is_empty())
             && model.is_on_board.code(coder, C::IS_ENCODER && self.contexts[row as usize].home_board == board)
         {
-            let index = if C::IS_ENCODER { self.board_indices[row as usize] as usize } else { 0 };
+            let index = if C::IS_ENCODER { self.contexts[row as usize].home_index as usize } else { 0 };
             return Ok(rows[coder.code_index(index, rows.len())?]);
         }
         let count_below = |row| self.used.count_below(row, is_used);

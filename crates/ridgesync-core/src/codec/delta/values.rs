@@ -1,6 +1,7 @@
 //! The new values of a delta, in the order of their slots.
 
 use super::layouts::NameSymbol;
+use super::lexicon_texts::{LexiconTexts, MIN_TEXT_LENGTH};
 use super::plan::LengthBudget;
 use crate::DecodeError;
 use crate::codec::Lexicon;
@@ -21,6 +22,16 @@ const BASE64_DIGITS: &[u8; 64] = b"-0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ_abcdefg
 /// The first digits of a sealed value name its transaction and its keys, so they can equal those of the previous one.
 const HEADER_DIGIT_COUNT: usize = 96;
 
+/// The most bytes of a [`Primer`], with 8 more for each value. Training on a byte takes as long as coding one.
+const MAX_PRIMER_LENGTH: usize = 384 << 10;
+
+/// The first values that the receiver has of the changed items. They train the models before the new ones.
+#[derive(Default)]
+pub struct Primer<'a> {
+    values: Vec<(NameSymbol, ValueRef<'a>)>,
+    length: usize,
+}
+
 /// The values that a decoder has read.
 #[derive(Default)]
 pub struct DecodedValues {
@@ -38,41 +49,45 @@ struct SealedModel {
     digits: Vec<u8>,
 }
 
+/// The models of all values.
+struct ValueCoder<'a, 'b> {
+    lexicon: Option<&'b Lexicon>,
+    model: ValueModel,
+    /// By the index of a name, its symbol in `model`.
+    names: [Option<u32>; MODELLED_NAME_COUNT],
+    lexicon_texts: Option<LexiconTexts<'a>>,
+    is_lexicon_text: [BitModel; MODELLED_NAME_COUNT],
+    sealed: SealedModel,
+    /// By whether the previous value was.
+    is_sealed: [BitModel; 2],
+    was_sealed: bool,
+}
+
 /// Codes the values of `sources`. A decoder has only their names, and returns them.
 pub fn code_values<C: Coder>(
     coder: &mut C,
     sources: &[(NameSymbol, ValueRef<'_>)],
-    lexicon: Option<&Lexicon>,
+    (primer, lexicon): (&Primer<'_>, Option<&Lexicon>),
     budget: &mut LengthBudget,
 ) -> Result<DecodedValues, DecodeError> {
     coder.set_column(Column::PayloadValues);
-    let lexicon = lexicon.filter(|lexicon| !lexicon.parts().is_empty());
-    let (mut model, mut names) = (ValueModel::new(lexicon.cloned()), [None; MODELLED_NAME_COUNT]);
-    let mut sealed = SealedModel {
-        lengths: NumberModel::default(),
-        is_repeated: [Default::default(); _],
-        digits: Vec::new(),
-    };
-    let (mut output, mut is_sealed, mut was_sealed) =
-        (DecodedValues::default(), <[BitModel; 2]>::default(), false);
+    let lexicon = lexicon.filter(|lexicon| !lexicon.parts().is_empty() && !sources.is_empty());
+    let (mut values, mut output) = (ValueCoder::new(lexicon), DecodedValues::default());
+    values.learn_values(if sources.is_empty() { &[] } else { &primer.values });
     for batch in sources.chunks(PREFETCH_COUNT) {
-        prefetch_bytes(batch.iter().map(|(_, value)| get_text(*value)));
-        for &(name, source) in batch {
+        if C::IS_ENCODER {
+            prefetch_bytes(batch.iter().map(|(_, value)| get_text(*value)));
+            values.start_batch(batch);
+        }
+        for (index, &(name, source)) in batch.iter().enumerate() {
             coder.check_input()?;
-            let (start, digits) = (output.texts.len(), find_sealed_digits(source));
-            was_sealed = is_sealed[usize::from(was_sealed)].code(coder, digits.is_some());
-            let value = if was_sealed {
-                sealed.code_digits(coder, digits.unwrap_or_default(), &mut output.texts)?;
-                ValueRef::Text(&[])
-            } else {
-                if model.get_memory_usage() > MAX_TRANSFER_MEMORY {
-                    (model, names) = (ValueModel::new(lexicon.cloned()), [None; _]);
-                }
-                let index = name as usize % MODELLED_NAME_COUNT;
-                let name = *names[index].get_or_insert_with(|| model.observe_name(&index.to_le_bytes()[..2]));
-                let symbol = model.code_value(coder, name, source)?;
-                if C::IS_ENCODER { continue } else { model.get_value(name, symbol) }
-            };
+            let start = output.texts.len();
+            let value = values.code_value(
+                coder,
+                (index, name as usize % MODELLED_NAME_COUNT),
+                source,
+                &mut output.texts,
+            )?;
             if !C::IS_ENCODER {
                 output.push_value(value);
                 budget.add_length(output.texts.len() - start)?;
@@ -80,6 +95,82 @@ pub fn code_values<C: Coder>(
         }
     }
     Ok(output)
+}
+
+impl<'a, 'b> ValueCoder<'a, 'b> {
+    fn new(lexicon: Option<&'b Lexicon>) -> Self {
+        Self {
+            lexicon,
+            model: ValueModel::new(lexicon.cloned()),
+            names: [None; _],
+            lexicon_texts: lexicon.map(LexiconTexts::new),
+            is_lexicon_text: [BitModel::default(); _],
+            sealed: SealedModel {
+                lengths: NumberModel::default(),
+                is_repeated: [Default::default(); _],
+                digits: Vec::new(),
+            },
+            is_sealed: Default::default(),
+            was_sealed: false,
+        }
+    }
+
+    /// Trains the value model on `values`, which both sides have.
+    fn learn_values(&mut self, values: &[(NameSymbol, ValueRef<'_>)]) {
+        for &(name, value) in values {
+            let name = self.get_name_symbol(name as usize % MODELLED_NAME_COUNT);
+            if get_text(value).len() < MIN_TEXT_LENGTH || !self.model.uses_lexicon_frequencies(name) {
+                self.model.observe_value(name, value);
+            }
+        }
+    }
+
+    #[inline]
+    fn get_name_symbol(&mut self, name: usize) -> u32 {
+        *self.names[name].get_or_insert_with(|| self.model.observe_name(&name.to_le_bytes()[..2]))
+    }
+
+    /// Prepares an encoder's next values.
+    fn start_batch(&mut self, batch: &[(NameSymbol, ValueRef<'a>)]) {
+        let Some(texts) = &mut self.lexicon_texts else { return };
+        texts.start_batch(batch.iter().map(|&(name, value)| {
+            match self.names[name as usize % MODELLED_NAME_COUNT] {
+                Some(name) if self.model.uses_lexicon_frequencies(name) => get_text(value),
+                _ => &[],
+            }
+        }));
+    }
+
+    /// Codes `source`, which is at `index` of the batch. A decoder returns it, except for a part of its text that it has
+    /// appended to `output`.
+    #[inline]
+    fn code_value<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (index, name): (usize, usize),
+        source: ValueRef<'_>,
+        output: &mut Vec<u8>,
+    ) -> Result<ValueRef<'_>, DecodeError> {
+        if let Some(texts) = &mut self.lexicon_texts
+            && self.is_lexicon_text[name].code_drifting(coder, texts.has_text(index))
+        {
+            return texts.code_text(coder, (index, name), output).map(|()| ValueRef::Text(&[]));
+        }
+        let digits = find_sealed_digits(source);
+        self.was_sealed = self.is_sealed[usize::from(self.was_sealed)].code(coder, digits.is_some());
+        if self.was_sealed {
+            return self
+                .sealed
+                .code_digits(coder, digits.unwrap_or_default(), output)
+                .map(|()| ValueRef::Text(&[]));
+        }
+        if self.model.get_memory_usage() > MAX_TRANSFER_MEMORY {
+            (self.model, self.names) = (ValueModel::new(self.lexicon.cloned()), [None; _]);
+        }
+        let name = self.get_name_symbol(name);
+        let symbol = self.model.code_value(coder, name, source)?;
+        Ok(if C::IS_ENCODER { ValueRef::Null } else { self.model.get_value(name, symbol) })
+    }
 }
 
 /// The text of `value`, or nothing.
@@ -95,6 +186,17 @@ fn find_sealed_digits(value: ValueRef<'_>) -> Option<&[u8]> {
         .iter()
         .all(|&byte| byte.is_ascii_alphanumeric() | (byte == b'-') | (byte == b'_'))
         .then_some(digits)
+}
+
+impl<'a> Primer<'a> {
+    #[inline]
+    pub fn add_value(&mut self, name: NameSymbol, value: ValueRef<'a>) {
+        let length = self.length + get_text(value).len() + 8;
+        if length <= MAX_PRIMER_LENGTH && find_sealed_digits(value).is_none() {
+            self.values.push((name, value));
+            self.length = length;
+        }
+    }
 }
 
 impl DecodedValues {
