@@ -1,6 +1,9 @@
 //! A tablet relays archived data by demand, within `Tuning::daily_relay_bytes`.
 
+use ridgesync_core::SessionConfig;
+
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const DAILY_BYTES: u64 = 64 << 10;
 const ITEM_LENGTH: usize = 400;
@@ -30,6 +33,7 @@ fn create_fleet(replica_sets: &[&str]) -> Fleet {
 
 /// Archives `item_count` new items on each of `boards`.
 fn archive_items(fleet: &mut Fleet, boards: &str, item_count: usize) {
+    fleet.now.wall_s += 1;
     for index in 0..item_count {
         let item = format!("{}-{index}", fleet.now.wall_s);
         boards.chars().for_each(|board| fleet.create_large_item(AUTHOR, board, &item, 1, ITEM_LENGTH));
@@ -158,4 +162,62 @@ fn the_status_names_the_board_whose_history_an_edit_waits_for() {
     fleet.run_meeting(newcomer, ARCHIVE, false);
     let status = fleet.get_status(newcomer);
     assert_eq!((status.held_back_count, status.blocking_boards), (0, Vec::new()));
+}
+
+/// The last request of a round merges the remaining classes of boards, so its response can repeat what the requester has.
+#[test]
+fn live_tablets_stop_asking_once_no_response_adds_history() {
+    let mut fleet = create_fleet(&["A", "A", "A", "B", "C", "D", "EF", "GH", "IJ"]);
+    let (crew, neighbors) = (3..6, 6..12);
+    fleet.tuning.max_omitted_board_count = 0;
+    (0..fleet.replicas.len()).for_each(|device| fleet.restart(device));
+    archive_items(&mut fleet, "OP", 100);
+    // The crew gets each neighbor's boards up to another cut.
+    for neighbor in neighbors.rev() {
+        archive_items(&mut fleet, BOARDS, 1);
+        fleet.run_meeting(neighbor, ARCHIVE, false);
+        crew.clone().chain(crew.clone()).for_each(|tablet| _ = fleet.run_meeting(tablet, neighbor, true));
+    }
+    // Each tablet has an entry that the others lack, and that is in no cut which it can reach.
+    let dots = Vec::from_iter((0..crew.end).map(|_| fleet.add(AUTHOR, "P")));
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    for tablet in crew {
+        fleet.copy_entry(dots[tablet], ARCHIVE, tablet);
+        fleet.run_meeting(tablet, ARCHIVE, false);
+    }
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.relay = true;
+    network.configure = |config| SessionConfig { is_live: true, is_local: true, ..config };
+    [[3, 4], [3, 5], [4, 5]].into_iter().for_each(|devices| network.connect(devices, 1));
+    let [earlier_bytes, byte_count] = [(); 2].map(|()| {
+        network.run_for(60_000);
+        network.links.iter().map(|link| link.byte_count).sum::<usize>()
+    });
+    let idle_bytes = byte_count - earlier_bytes;
+    assert!(idle_bytes < 200, "idle_bytes {idle_bytes}");
+}
+
+/// Returns the number of daily round trips over five tablets after which the tablet at the end has `boards` as they were at first.
+/// Those boards exceed each relay's allowance, which the relays' own demands use up, and the fleet stays large.
+fn count_round_trips(joins: bool) -> Option<usize> {
+    let (mut fleet, tablet) = (create_fleet(&["M", "N", "O", "P", if joins { "E" } else { "ABCD" }]), 7);
+    archive_items(&mut fleet, "ABCD", 300);
+    if joins {
+        fleet.change_replica_set(tablet, "ABCD", "");
+    }
+    let chain = [tablet, 6, 5, 4, 3, RELAY, ARCHIVE];
+    (1..=30).find(|_| {
+        archive_items(&mut fleet, "MNOP", 40);
+        for pair in chain.windows(2).chain(chain.windows(2).rev()) {
+            fleet.run_meeting(pair[0], pair[1], true);
+        }
+        fleet.pass_day();
+        is_current(&fleet, tablet, "ABCD")
+    })
+}
+
+#[test]
+fn a_demand_or_a_join_above_the_allowance_passes_a_recurring_chain() {
+    let round_trip_counts = [false, true].map(count_round_trips);
+    assert!(round_trip_counts.iter().all(Option::is_some), "round_trip_counts {round_trip_counts:?}");
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Message};
-use crate::state::{JoinRequest, State, VERIFICATION_HOP_COUNT};
+use crate::state::{JoinRequest, MAX_DEMAND_RANK, State, VERIFICATION_HOP_COUNT};
 use crate::store::peer_cache::CacheKey;
 use crate::{Delivery, DeviceId, Stamp};
 
@@ -101,8 +101,14 @@ impl JoinRequestGossip {
         } else {
             MIN_SHARE_BYTES + channel.link.acked_bytes / SHARE_DIVISOR
         };
+        // In a large fleet, a request would otherwise reach every tablet, and none of the distant ones serves it.
+        let is_fleet_large = inputs.get_allowance().is_some_and(|allowance| allowance.is_fleet_large);
         let is_unsent = |(request, _): &&(JoinRequest, u64)| {
-            request.device != inputs.config.peer && self.versions.is_news(request.device, request.version)
+            let is_distant =
+                is_fleet_large && !request.boards.is_empty() && request.get_demand_rank() >= MAX_DEMAND_RANK;
+            request.device != inputs.config.peer
+                && !is_distant
+                && self.versions.is_news(request.device, request.version)
         };
         let mut requests: Vec<_> = state.relay().neighborhood().requests.values().filter(is_unsent).collect();
         if let Some(cursor) = initial_cursor {

@@ -26,6 +26,9 @@ const MAX_LEADING_LENGTH: usize = 2 << 10;
 /// With less room for snapshots, a relay's uplink carries bundles at once.
 const MIN_PREFETCH_BYTES: u64 = 16 << 20;
 
+/// In a large fleet, only the tablets within this many meetings of a requester relay its first attempt.
+const MAX_NEAR_HOP_COUNT: u8 = 2;
+
 /// Beyond this many, a session forgets the statuses of the requests that its device has dropped.
 const MAX_REMEMBERED_COUNT: usize = 4_096;
 
@@ -124,7 +127,7 @@ impl FallbackExchange {
                 && (is_own
                     || (inputs.is_relaying()
                         && !crew.is_relay_delegated(inputs, &channel.link)
-                        && !(channel.link.is_uplink() && prefers_prefetching(request, state))));
+                        && !is_postponed(request, inputs, channel)));
             let status = FlowStatus {
                 version: request.version,
                 is_open: request.need.is_some(),
@@ -352,6 +355,12 @@ impl FallbackExchange {
     }
 }
 
+/// Whether this relay takes no bytes for `request` yet.
+fn is_postponed(request: &FallbackRequest, inputs: &Inputs<'_>, channel: &Channel) -> bool {
+    is_left_to_nearer_relays(request, inputs)
+        || (channel.link.is_uplink() && prefers_prefetching(request, inputs.state))
+}
+
 /// Whether an uplink leaves `request` to the prefetched snapshots, of which one download serves a whole crew. That ends once the
 /// request has timed out, and on a gateway, which can then answer it itself, once it has twice.
 fn prefers_prefetching(request: &FallbackRequest, state: &State) -> bool {
@@ -359,6 +368,14 @@ fn prefers_prefetching(request: &FallbackRequest, state: &State) -> bool {
     request.need.as_ref().is_some_and(|need| need.blockage.is_stale || !need.blockage.joining.is_empty())
         && request.lifetime_s <= max_lifetime_s
         && state.budget().get_max_cached_bytes() >= MIN_PREFETCH_BYTES
+}
+
+/// Whether this tablet of a large fleet takes no bytes for the distant `request`, whose bundle would otherwise reach every
+/// tablet. That ends once the request has timed out.
+fn is_left_to_nearer_relays(request: &FallbackRequest, inputs: &Inputs<'_>) -> bool {
+    request.hop_count > MAX_NEAR_HOP_COUNT
+        && request.lifetime_s <= MAX_LAG_S
+        && inputs.get_allowance().is_some_and(|allowance| allowance.is_fleet_large)
 }
 
 /// Whether this side states the open request of `requester` unasked. An archive only answers, and needs no request from a tablet

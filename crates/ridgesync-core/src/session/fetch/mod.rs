@@ -14,6 +14,7 @@ mod needs;
 mod neighborhood;
 mod receiver;
 mod relay_requests;
+mod repeated_steps;
 mod replacements;
 mod requests;
 mod slices;
@@ -36,6 +37,7 @@ use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_HISTORY, REPLACING_SNAP
 use self::needs::{RequestContext, Round, SNAPSHOTS, STREAMS, UNARCHIVED, UNCONFIRMED_NAMES};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
+use self::repeated_steps::RepeatedSteps;
 use self::replacements::request_replacements;
 use self::requests::create_urgent_request;
 use self::turns::{get_turn_kind, release_turn, take_turn};
@@ -75,6 +77,7 @@ pub(super) struct Fetch {
     /// The peer's count of inventories with steps when it was last asked for the whole neighborhood.
     steps_count: u64,
     announced_scope: Option<BoardSet>,
+    repeated_steps: RepeatedSteps,
     final_check: FinalCheck,
     history_wait: HistoryWait,
     /// The archived entries that the peer shows, and that its last response on the active boards did not reach. Once
@@ -226,7 +229,11 @@ impl Fetch {
             }
         }
         let had_data = open.has_data;
+        let (is_step, first_index) = (matches!(response, Response::Step(_)), channel.deliveries.len());
         open.receive_response((stream, response), inputs, peer, channel)?;
+        if is_step {
+            self.repeated_steps.filter_step(open, &mut channel.deliveries, first_index);
+        }
         self.has_backlog |= self.has_caught_up
             && matches!(stream, ACTIVE | CUSTODY)
             && (open.has_data || open.has_announced_entries || open.outcome.is_stale);

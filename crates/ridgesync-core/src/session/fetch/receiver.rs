@@ -93,6 +93,11 @@ impl OpenStream {
         self.cancel(stream, channel);
     }
 
+    /// The boards that the response serves, if it consists of steps.
+    pub fn get_step_scope(&self) -> Option<&BoardSet> {
+        if let Receiver::Steps(receiver) = &self.receiver { Some(&receiver.scope) } else { None }
+    }
+
     /// Whether the replica has dropped the state transfer that is arriving.
     pub fn has_lost_transfer(&self, state: &State) -> bool {
         matches!(self.receiver, Receiver::Transfer(_))

@@ -160,11 +160,26 @@ impl<'a> Plan<'a> {
                 self.base = self.base.union(&cut);
                 self.target = self.find_target(&known)?;
             }
+            if self.is_within_surplus(&known) {
+                self.target = self.base.clone();
+            }
         }
         let reached = if self.active.is_some() { &self.target } else { &self.request.from };
         self.lost_cut =
             Some(self.find_lost_cut()).filter(|cut| !self.scope.is_empty() && !cut.is_subset(reached));
         Ok(())
+    }
+
+    /// Whether the requester of a neighborhood covers as many dots beyond `known` on each board as `target` would give it.
+    /// The scope was chosen by the dots that this device covers, and some of those are in no cut that it can reach.
+    fn is_within_surplus(&self, known: &DotSet) -> bool {
+        let Purpose::Neighborhood { surplus_counts, .. } = &self.request.purpose else { return false };
+        let surpluses =
+            self.request.scope.iter().zip(surplus_counts).filter(|(board, _)| self.scope.contains(*board));
+        surpluses.map(|(_, count)| *count).min().is_some_and(|min_count| {
+            let added = self.target.intersection(&self.covered).intersection(self.inputs.state.archived());
+            min_count > 0 && min_count >= added.difference(known).count_dots()
+        })
     }
 
     /// Leaves the history before the retention period to snapshots. `choose_target` must follow.
