@@ -5,7 +5,7 @@ use ridgesync_core::items::{SliceOperation, list_current_conflicts, parse_slice}
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
-    Delivery, DeviceId, Dot, Download, EntryRef, Notice, RepairDemand, SignedNotice, Tuning, WriterId,
+    Delivery, DeviceId, Dot, Download, EntryRef, Notice, SignedNotice, Tuning, WriterId,
 };
 use serde_json::json;
 
@@ -234,6 +234,9 @@ fn a_refilling_archive_does_not_repeat_the_repairs_that_are_still_to_arrive() {
 #[test]
 fn a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting() {
     let mut fleet = Fleet::new(&["*", "AB", "AB", "ABC"]);
+    // Without a holder's delay, the tablet publishes the repair when the download ends.
+    (fleet.tuning.replica.min_repair_delay_s, fleet.tuning.replica.repair_delay_spread_s) = (0, 1);
+    fleet.restart(1);
     let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
     fleet.commit(3, json!([{"op": "create", "board": source, "item": "task"}]));
     fleet.meet_all();
@@ -250,10 +253,6 @@ fn a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting() {
     fleet.commit(3, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     fleet.run_meeting(3, 0, false);
     fleet.change_replica_set(1, "C", "");
-    // Another peer has demanded the repairs, which the tablet publishes when the archive's response ends.
-    let demand = Delivery::RepairDemand(RepairDemand { may_wait: true, ..RepairDemand::default() });
-    let deliveries = vec![Delivery::Download(DeviceId(0), Download::ActiveBoards), demand];
-    apply_deliveries(&mut fleet.replicas[1], deliveries, fleet.now).unwrap();
     fleet.run_meeting(1, 0, false);
     let status = fleet.get_status(1);
     assert_eq!((status.repair_count, status.unarchived_count), (1, 0));
