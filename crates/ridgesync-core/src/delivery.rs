@@ -175,22 +175,17 @@ pub enum Download {
     ActiveBoards,
 }
 
-/// Selects the derived repairs that a peer needs.
+/// Selects the derived repairs that a peer needs. The default selects all, at once.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RepairDemand {
     /// The active boards of the peer.
     pub peer_boards: BoardSet,
+    /// If given, only the tasks on any of these boards are selected.
+    pub scope: Option<BoardSet>,
     /// The active boards of each other device that is expected to publish the repairs which it derives.
     pub delegate_boards: Vec<BoardSet>,
     /// Whether the publication waits for the open downloads, which may bring the same repairs.
     pub may_wait: bool,
-}
-
-impl RepairDemand {
-    /// Selects all repairs that a device with only `peer_boards` cannot derive, at once.
-    pub fn new(peer_boards: BoardSet) -> Self {
-        Self { peer_boards, ..Self::default() }
-    }
 }
 
 impl Delivery {

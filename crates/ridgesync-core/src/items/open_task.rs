@@ -116,13 +116,12 @@ impl OpenTask {
         Derivation::NeedsEntry
     }
 
-    /// Whether another holder of the same boards might not derive the repair, since a state transfer can leave it other slots. The
-    /// correction of a substitute also needs the entry, since it reads the stored boards.
+    /// Whether a slot is compressed, so that other holders show other items until they have the entry. The correction of a
+    /// substitute needs the entry too, since it reads the stored boards.
     fn needs_entry(&self, boards: &BoardMap, key: ItemKey<'_>) -> bool {
-        let scope = RepairScope::new(boards, self.boards.iter().copied(), key);
-        scope.has_retraction()
-            || scope.slots().iter().any(|(board, slot)| slot.may_hide_arrival(*board))
-            || self.boards.iter().filter_map(|board| boards[board].get_slot_by_key(key)).any(has_substitute)
+        let mut slots =
+            self.boards.iter().filter_map(|board| Some((*board, boards[board].get_slot_by_key(key)?)));
+        slots.any(|(board, slot)| slot.parse().may_hide_arrival(board) || has_substitute(slot))
     }
 
     /// `slots` count in place of those of `boards`.

@@ -144,7 +144,8 @@ impl<S: Store> Replica<S> {
         let result = self.run_staged(|staging, tasks| {
             staging.record_upgrade()?;
             converted_state = Some(Arc::new(staging.state.clone()));
-            tasks.repair.run_step(staging)?;
+            // Each device has its own result of that release's merge.
+            tasks.repair.publish_all_repairs(staging)?;
             converted_state = Some(Arc::new(staging.state.clone()));
             Ok(())
         });

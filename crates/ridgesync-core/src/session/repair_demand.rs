@@ -31,18 +31,20 @@ impl DemandTracker {
         peer: &Peer,
         channel: &mut Channel,
     ) {
-        let is_due = match request {
+        let scope = match request {
             Request::CatchUp(CatchUp { purpose: Purpose::Active(active), .. }) => {
                 self.has_peer_boards = true;
                 inputs.hub.update_link(|link| link.is_peer_gateway = Some(active.is_gateway));
-                !channel.lifecycle.is_complete() && !may_delay_repairs(inputs, peer)
+                if channel.lifecycle.is_complete() || may_delay_repairs(inputs, peer) {
+                    return;
+                }
+                None
             }
-            Request::Snapshots(_) => true,
-            _ => false,
+            Request::Snapshots(request) => Some(request.boards.set.clone()),
+            _ => return,
         };
-        if is_due && self.is_repair_needed(inputs, peer) {
-            channel.deliveries.push(Delivery::RepairDemand(RepairDemand::new(peer.active.clone())));
-        }
+        let demand = self.find_demand(inputs, peer).map(|demand| RepairDemand { scope, ..demand });
+        channel.deliveries.extend(demand.map(Delivery::RepairDemand));
     }
 
     /// Demands the repairs that the peer lacks, unless its own response `is_arriving` and may have them. Returns whether the
@@ -54,18 +56,18 @@ impl DemandTracker {
         peer: &Peer,
         channel: &mut Channel,
     ) -> bool {
-        if is_arriving || !self.is_repair_needed(inputs, peer) {
+        let Some(mut demand) = self.find_demand(inputs, peer).filter(|_| !is_arriving) else {
             self.deadline_ms = None;
             return false;
-        }
-        let mut demand = RepairDemand::new(peer.active.clone());
+        };
         let (now_ms, revision) =
             (inputs.now.monotonic_ms, inputs.state.repairs().repaired_boards().get_revision());
         // After a timeout, only a later repair starts the next wait.
         let has_timed_out = self.deadline_ms.is_none()
-            && self.sent.as_ref().is_some_and(|(sent, sent_revision)| {
-                sent.delegate_boards.is_empty() && !sent.may_wait && *sent_revision == revision
-            });
+            && self
+                .sent
+                .as_ref()
+                .is_some_and(|(sent, sent_revision)| !sent.may_wait && *sent_revision == revision);
         let timeout_ms = inputs.get_tuning().meeting.repair_delegation_timeout_ms;
         if may_delay_repairs(inputs, peer)
             && !has_timed_out
@@ -96,9 +98,18 @@ impl DemandTracker {
         self.deadline_ms.is_none()
     }
 
-    /// An archive stores every board, and repairs at once.
-    fn is_repair_needed(&self, inputs: &Inputs<'_>, peer: &Peer) -> bool {
-        self.has_peer_boards && !inputs.config.is_peer_archive && inputs.state.has_repair_beyond(&peer.active)
+    /// The demand for all repairs that the peer lacks, if there are any.
+    fn find_demand(&self, Inputs { state, config, .. }: &Inputs<'_>, peer: &Peer) -> Option<RepairDemand> {
+        if state.repairs().open_tasks().is_empty() {
+            return None;
+        }
+        // Each view of an archive has its repairs. A task that is open at the same cut is so only here: a state transfer or an
+        // earlier release has left this device other slots.
+        if config.is_peer_archive {
+            return (*peer.inventory.as_ref()?.visible == **state.visible()).then(RepairDemand::default);
+        }
+        (self.has_peer_boards && state.has_repair_beyond(&peer.active))
+            .then(|| RepairDemand { peer_boards: peer.active.clone(), ..RepairDemand::default() })
     }
 }
 
@@ -106,6 +117,7 @@ impl DemandTracker {
 /// it must have the repair by then.
 fn may_delay_repairs(inputs: &Inputs<'_>, peer: &Peer) -> bool {
     peer.is_relaying()
+        && !inputs.config.is_peer_archive
         && inputs.state.role().is_tablet()
         && inputs.hub.lock_scheduler().list_links().nth(1).is_some()
 }

@@ -17,6 +17,8 @@ pub(crate) struct RepairSchedule {
     /// What the next pass of `replica::tasks::lost_moves` reads, if one is due.
     move_check_scope: Option<MoveCheckScope>,
     open_tasks: OpenTasks,
+    /// The wall time at which all of `open_tasks` are published. It ends with the last of them.
+    publication_deadline_s: Option<u64>,
     /// It follows from the stored boards and `open_tasks`.
     #[serde(skip)]
     repaired_boards: RepairedBoards,
@@ -35,6 +37,7 @@ pub(crate) enum RepairEvent {
     MoveCheckScheduled(Option<MoveCheckScope>),
     /// `None` closes the task.
     OpenTasksChanged(Vec<(TaskKey, Option<OpenTask>)>),
+    PublicationScheduled(u64),
 }
 
 impl RepairEvent {
@@ -56,7 +59,9 @@ impl RepairEvent {
                         None => state.repairs.open_tasks.remove(&key),
                     };
                 }
+                state.repairs.publication_deadline_s.take_if(|_| state.repairs.open_tasks.is_empty());
             }
+            Self::PublicationScheduled(deadline_s) => state.repairs.publication_deadline_s = Some(deadline_s),
         }
     }
 }
@@ -66,6 +71,7 @@ impl RepairSchedule {
         deadlines: &OrdMap<(BoardId, String), u64>,
         move_check_scope: Option<MoveCheckScope>,
         open_tasks: &OpenTasks,
+        publication_deadline_s: Option<u64>,
         repaired_boards: &RepairedBoards,
     }
 

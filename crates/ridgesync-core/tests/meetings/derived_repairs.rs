@@ -8,6 +8,7 @@ use ridgesync_core::{
 use serde_json::{Value, json};
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const ARCHIVE: usize = 0;
 const MOVER: usize = 1;
@@ -223,4 +224,47 @@ fn a_gateway_publishes_the_repair_for_its_tablets() {
     fleet.run_meeting(HOLDER, gateway, true);
     fleet.add(HOLDER, "C");
     assert_shows_edit(&fleet, HOLDER, 0);
+}
+
+#[test]
+fn a_task_that_stays_open_is_published_after_48_to_72_hours() {
+    let mut fleet = create_open_task();
+    for (elapsed_hours, repair_count) in [(47, 0), (25, 1)] {
+        fleet.now.wall_s += elapsed_hours * 3_600;
+        // A meeting restarts the delay of a due slot, but not this one.
+        let meeting = Delivery::Met { peer: DeviceId(ARCHIVE as u32), is_archive: true };
+        apply_deliveries(&mut fleet.replicas[HOLDER], vec![meeting], fleet.now).unwrap();
+        fleet.restart(HOLDER);
+        assert_shows_edit(&fleet, HOLDER, repair_count);
+    }
+}
+
+#[test]
+fn of_the_holders_in_a_meeting_only_one_publishes() {
+    let mut fleet = create_open_task();
+    fleet.run_meeting(MATE, HOLDER, true);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.relay = true;
+    for pair in [[HOLDER, MATE], [READER, MATE], [READER, HOLDER]] {
+        network.connect(pair, 5);
+    }
+    network.run_for(1_000);
+    for (device, repair_count) in [(HOLDER, 1), (MATE, 0), (READER, 0)] {
+        assert_shows_edit(&network.fleet, device, repair_count);
+    }
+}
+
+#[test]
+fn a_holder_publishes_if_its_delegate_does_not() {
+    let mut fleet = create_open_task();
+    fleet.run_meeting(MATE, HOLDER, true);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.relay = true;
+    for pair in [[HOLDER, MATE], [READER, MATE]] {
+        network.connect(pair, 5);
+    }
+    network.run_for(network.fleet.tuning.meeting.repair_delegation_timeout_ms + 1_000);
+    for (device, repair_count) in [(HOLDER, 0), (MATE, 1), (READER, 0)] {
+        assert_shows_edit(&network.fleet, device, repair_count);
+    }
 }

@@ -4,9 +4,7 @@ use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::items::{SliceOperation, list_current_conflicts, parse_slice};
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{
-    Delivery, DeviceId, Dot, Download, EntryRef, Notice, SignedNotice, Tuning, WriterId,
-};
+use ridgesync_core::{Delivery, DeviceId, Dot, Download, EntryRef, Notice, SignedNotice, Tuning, WriterId};
 use serde_json::json;
 
 use crate::fleet::Fleet;

@@ -27,12 +27,6 @@ impl RepairScope<'_> {
             })
     }
 
-    /// Whether a repair would retract a mark.
-    pub(in crate::items) fn has_retraction(&self) -> bool {
-        self.slots().iter().any(|(board, slot)| slot.lost_moves.find_outdated_mark(*board).is_some())
-            || self.find_winner().is_some_and(|winner| self.list_unconfirmed_marks(winner).next().is_some())
-    }
-
     /// Whether the slots have a mark under their winner that release 0.4 may have kept from an earlier winner. One that has applied
     /// only an arrival and a repair has had no earlier marks.
     pub(in crate::items) fn may_have_unlogged_marks(&self) -> bool {

@@ -2,17 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use super::publication::{IMMEDIATE_DEADLINE_S, draw_deadline_s, has_deadline_passed, publish_due_repairs};
 use super::repair::{ImmediateRepair, MAX_SLOT_COUNT};
 use crate::delivery::Download;
-use crate::items::{BoardMap, OpenTask, SlotData, Tallies, slice_item_ids};
+use crate::items::{BoardMap, SlotData, Tallies, slice_item_ids};
 use crate::replica::staging::Staging;
 use crate::state::{RepairEvent, State};
 use crate::store::{Store, StoreError};
-use crate::tuning::ReplicaDurations;
-use crate::{BoardId, BoardSet, DotRange, DotSet, RepairDemand, Time};
-
-/// The deadline of an archive, a gateway or an author.
-const IMMEDIATE_DEADLINE_S: u64 = 0;
+use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
 
 /// How many of each own writer's latest unarchived entries make this device an author.
 const AUTHOR_HISTORY_COUNT: u32 = 4_096;
@@ -38,22 +35,7 @@ pub fn repair_boards(
     names.chunks(MAX_SLOT_COUNT).try_for_each(|names| repair_due_slots(staging, repair, names))
 }
 
-/// Publishes the derived repairs that any of `demands` selects. Returns whether there were any.
-pub fn publish_on_demand(
-    staging: &mut Staging<impl Store>,
-    repair: &mut ImmediateRepair,
-    demands: &[RepairDemand],
-) -> Result<bool, StoreError> {
-    let is_selected = |task: &OpenTask, demand: &RepairDemand| {
-        let can_derive = |boards: &BoardSet| task.list_boards().all(|board| boards.contains(board));
-        !can_derive(&demand.peer_boards) && !demand.delegate_boards.iter().any(can_derive)
-    };
-    Ok(!demands.is_empty()
-        && repair
-            .publish_repairs(staging, |_, task| demands.iter().any(|demand| is_selected(task, demand)))?)
-}
-
-/// Publishes the repairs that have waited for a download, or repairs some of the slots whose deadline has passed. Returns whether
+/// Publishes the derived repairs that are due, or repairs some of the slots whose deadline has passed. Returns whether
 /// there were any.
 pub fn repair_slots(
     staging: &mut Staging<impl Store>,
@@ -67,10 +49,7 @@ pub fn repair_slots(
     {
         return Ok(false);
     }
-    let mut demands = staging.downloads.take_repair_demands();
-    // The tablets of a gateway would each publish a repair with their next commit.
-    demands.extend(staging.state.role().is_gateway().then(RepairDemand::default));
-    if publish_on_demand(staging, repair, &demands)? {
+    if publish_due_repairs(staging, repair, now)? {
         return Ok(true);
     }
     schedule_repairs(staging, now)?;
@@ -141,14 +120,11 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
             authored = select_authored(staging, &authored)?;
         }
     }
-    let durations = staging.state.settings().tuning.replica;
     for slot in newly_due {
         let deadline_s = if authored.contains(&slot) || needs_verdict(&staging.state, &slot) {
             IMMEDIATE_DEADLINE_S
         } else {
-            now.wall_s.saturating_add(
-                durations.min_repair_delay_s + staging.author.draw_random() % durations.repair_delay_spread_s,
-            )
+            draw_deadline_s(staging, now)
         };
         updates.push((slot, Some(deadline_s)));
     }
@@ -218,23 +194,4 @@ fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, i
     let before = list_due_slots(earlier);
     // With equal tallies, the entry has skipped the slot in favor of another with its key.
     before != after && before.iter().map(|(slot, _)| slot).eq(after.iter().map(|(slot, _)| slot))
-}
-
-/// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
-/// due here is so only through the order of its slices, unless the archive is lost (journal/decisions/items-and-repair.md).
-fn has_deadline_passed(
-    deadline_s: u64,
-    archive_met_s: Option<u64>,
-    durations: &ReplicaDurations,
-    wall_s: u64,
-) -> bool {
-    // A time that is further away than any delay was set before the wall clock jumped back.
-    let is_pending = |time_s: u64| {
-        (1..=durations.min_repair_delay_s + durations.repair_delay_spread_s)
-            .contains(&time_s.saturating_sub(wall_s))
-    };
-    let restarted_s = archive_met_s.map(|met_s| {
-        met_s.saturating_add(durations.min_repair_delay_s + deadline_s % durations.repair_delay_spread_s)
-    });
-    deadline_s == IMMEDIATE_DEADLINE_S || !(is_pending(deadline_s) || restarted_s.is_some_and(is_pending))
 }

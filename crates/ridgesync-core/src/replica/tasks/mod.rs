@@ -17,6 +17,7 @@ pub mod gateway;
 pub mod hidden_boards;
 pub mod joins;
 pub mod lost_moves;
+pub mod publication;
 pub mod refills;
 pub mod repair;
 pub mod replacement;

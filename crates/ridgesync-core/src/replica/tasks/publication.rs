@@ -1,0 +1,79 @@
+//! Decides when a derived repair becomes an entry, other than before a commit or a leave.
+
+use super::repair::ImmediateRepair;
+use crate::items::OpenTask;
+use crate::replica::staging::Staging;
+use crate::state::RepairEvent;
+use crate::store::{Store, StoreError};
+use crate::tuning::ReplicaDurations;
+use crate::{BoardSet, RepairDemand, Time};
+
+/// The deadline of an archive, a gateway or an author.
+pub const IMMEDIATE_DEADLINE_S: u64 = 0;
+
+/// Publishes the derived repairs that any of `demands` selects. Returns whether there were any.
+pub fn publish_on_demand(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    demands: &[RepairDemand],
+) -> Result<bool, StoreError> {
+    let is_selected = |task: &OpenTask, demand: &RepairDemand| {
+        let can_derive = |boards: &BoardSet| task.list_boards().all(|board| boards.contains(board));
+        !can_derive(&demand.peer_boards)
+            && !demand.delegate_boards.iter().any(can_derive)
+            && demand.scope.as_ref().is_none_or(|scope| task.list_boards().any(|board| scope.contains(board)))
+    };
+    Ok(!demands.is_empty()
+        && repair
+            .publish_repairs(staging, |_, task| demands.iter().any(|demand| is_selected(task, demand)))?)
+}
+
+/// Call it while no download is open. Publishes the repairs whose demand has waited for that. Returns whether there were any.
+///
+/// A gateway publishes all, since its tablets would each do so with their next commit. So does a tablet that has had open tasks for
+/// a holder's whole delay, since its slots can differ from those of every other holder.
+pub fn publish_due_repairs(
+    staging: &mut Staging<impl Store>,
+    repair: &mut ImmediateRepair,
+    now: Time,
+) -> Result<bool, StoreError> {
+    let (state, mut demands) = (&staging.state, staging.downloads.take_repair_demands());
+    let (deadline_s, is_open) =
+        (state.repairs().publication_deadline_s(), !state.repairs().open_tasks().is_empty());
+    let has_passed =
+        |deadline_s| has_deadline_passed(deadline_s, None, &state.settings().tuning.replica, now.wall_s);
+    if state.role().is_gateway() || deadline_s.is_some_and(has_passed) {
+        demands.push(RepairDemand::default());
+    } else if is_open && deadline_s.is_none() {
+        let deadline_s = draw_deadline_s(staging, now);
+        staging.record(RepairEvent::PublicationScheduled(deadline_s))?;
+    }
+    publish_on_demand(staging, repair, &demands)
+}
+
+/// The deadline of a holder that is no author.
+pub fn draw_deadline_s(staging: &mut Staging<impl Store>, now: Time) -> u64 {
+    let durations = staging.state.settings().tuning.replica;
+    let delay_s =
+        durations.min_repair_delay_s + staging.author.draw_random() % durations.repair_delay_spread_s;
+    now.wall_s.saturating_add(delay_s)
+}
+
+/// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
+/// due here is so only through the order of its slices, unless the archive is lost (journal/decisions/items-and-repair.md).
+pub fn has_deadline_passed(
+    deadline_s: u64,
+    archive_met_s: Option<u64>,
+    durations: &ReplicaDurations,
+    wall_s: u64,
+) -> bool {
+    // A time that is further away than any delay was set before the wall clock jumped back.
+    let is_pending = |time_s: u64| {
+        (1..=durations.min_repair_delay_s + durations.repair_delay_spread_s)
+            .contains(&time_s.saturating_sub(wall_s))
+    };
+    let restarted_s = archive_met_s.map(|met_s| {
+        met_s.saturating_add(durations.min_repair_delay_s + deadline_s % durations.repair_delay_spread_s)
+    });
+    deadline_s == IMMEDIATE_DEADLINE_S || !(is_pending(deadline_s) || restarted_s.is_some_and(is_pending))
+}
