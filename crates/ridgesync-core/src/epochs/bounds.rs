@@ -50,15 +50,14 @@ pub(super) fn expire_versions(sealed: &mut SealedEpochs, state: &State, wall_s: 
         let aged = sealed.list_epochs().take_while(|epoch| is_older(epoch, settings.retention_s));
         number = aged.filter(|epoch| epoch.has_full_frontier()).last().map_or(number, Epoch::number);
     }
-    if sealed.get_latest().has_full_frontier()
-        && sealed.count_history_bytes() > settings.tuning.max_version_bytes
-    {
-        let min_number = number + (sealed.get_latest().number() - number).div_ceil(EXPIRY_PART_COUNT);
-        let later =
-            sealed.list_epochs().find(|epoch| epoch.number() >= min_number && epoch.has_full_frontier());
-        number = later.map_or(number, Epoch::number);
-    }
     if number > first.number() {
+        sealed.expire_before(number);
+    }
+    while sealed.count_history_bytes() > settings.tuning.max_version_bytes {
+        let (first, last) = (sealed.get_first().number(), sealed.get_latest().number());
+        let mut later = sealed.list_epochs().skip(1 + ((last - first) / EXPIRY_PART_COUNT) as usize);
+        let Some(number) = later.find(|epoch| epoch.has_full_frontier()).map(Epoch::number) else { break };
+        drop(later);
         sealed.expire_before(number);
     }
 }

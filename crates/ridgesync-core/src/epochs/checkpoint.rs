@@ -7,8 +7,8 @@ use std::io::{self, Read, Write};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::application::compute_digest_change;
 use super::sealed::{Frontier, Summary};
-use super::sealing::compute_digest_change;
 use super::{Chain, EpochId, SealedEpochs};
 use crate::BoardId;
 use crate::items::{BoardMap, BoardState};

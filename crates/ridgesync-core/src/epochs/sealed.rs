@@ -116,11 +116,11 @@ impl Epoch {
 
 /// What sealing one epoch has computed from its parent.
 pub(super) struct SealedChanges {
+    pub id: EpochId,
     pub frontier: Frontier,
     pub summary: Summary,
     pub added: DotSet,
     pub entry_counts: Box<[(BoardId, u32)]>,
-    pub boards: Vec<(BoardId, BoardState, BoardVersions)>,
 }
 
 /// A chain of epochs, with the versions of those that have not expired. Cloning takes constant time, and a clone never changes.
@@ -269,9 +269,22 @@ impl SealedEpochs {
         Frontier { cut: self.compute_cut(epoch), heads: self.compute_head_dots(epoch) }
     }
 
-    /// Appends the epoch of `record`, which has made `changes`.
-    pub(super) fn push_epoch(&mut self, record: Arc<EpochRecord>, changes: SealedChanges) {
-        let SealedChanges { frontier, summary, added, entry_counts, boards } = changes;
+    /// Appends `epochs`, which together have changed `boards`.
+    pub(super) fn push_epochs(
+        &mut self,
+        epochs: impl Iterator<Item = (Arc<EpochRecord>, SealedChanges)>,
+        boards: Vec<(BoardId, BoardState, BoardVersions)>,
+    ) {
+        epochs.for_each(|(record, changes)| self.push_epoch(record, changes));
+        let versions = boards.into_iter().map(|(board, slots, versions)| {
+            self.boards.insert(board, slots);
+            (board, versions)
+        });
+        self.versions.commit_epoch(self.chain.get_last_number(), versions);
+    }
+
+    fn push_epoch(&mut self, record: Arc<EpochRecord>, changes: SealedChanges) {
+        let SealedChanges { frontier, summary, added, entry_counts, .. } = changes;
         let (parent, added) = (self.get_latest(), Box::from_iter(added.ranges()));
         let (number, added_range_count) = (parent.number + 1, parent.added_range_count + added.len());
         let changed_heads = frontier.heads.symmetric_difference(&self.frontier.heads).iter().collect();
@@ -287,11 +300,6 @@ impl SealedEpochs {
         self.chain.push_record(record);
         self.epochs.push_back(Arc::new(epoch));
         self.frontier = frontier;
-        let versions = boards.into_iter().map(|(board, slots, versions)| {
-            self.boards.insert(board, slots);
-            (board, versions)
-        });
-        self.versions.commit_epoch(number, versions);
     }
 
     /// Removes the epochs after `number`. If that one has expired, only epoch 0 remains.

@@ -126,7 +126,7 @@ impl Sealer {
         self.reload_ms.get_or_insert(now.monotonic_ms);
     }
 
-    /// Seals at most one epoch. `view` must not be older than in the previous call.
+    /// Writes at most one epoch, or seals a few of another chain. `view` must not be older than in the previous call.
     pub fn run_step(&mut self, view: &View, store: &dyn StoreReader, now: Time) -> SealerOutput {
         self.run_step_with(view, store, now, false)
     }
@@ -256,13 +256,13 @@ impl Sealer {
         self.adoption = Some(Adoption { target: target.clone(), sealed, start_ms });
     }
 
-    /// Seals the next epoch of the target, and publishes the result once it exceeds the published chain. Returns whether anything changed.
+    /// Seals the next epochs of the target, and publishes the result once it exceeds the published chain. Returns whether anything changed.
     fn follow_target(&mut self, step: &mut Step<'_>) -> bool {
         let Some(mut adoption) = self.adoption.take() else { return false };
         let Adoption { target, sealed, start_ms } = &mut adoption;
         let number = sealed.get_latest().number() + 1;
         let result =
-            target.get_record(number).map(|record| (record.id, sealed.follow_record(record, step.log)));
+            target.get_record(number).map(|record| (record.id, sealed.follow_chain(target, step.log)));
         let is_sealed = matches!(result, Some((_, Ok(()))));
         match result {
             Some((_, Ok(()))) => expire_versions(sealed, step.log.state, step.now.wall_s),

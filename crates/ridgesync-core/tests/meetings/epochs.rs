@@ -329,6 +329,9 @@ fn an_upgraded_archive_seals_its_retention_period_in_parts() {
 #[test]
 fn a_start_from_a_checkpoint_gives_the_same_deltas_and_refuses_other_bytes() {
     let mut network = create_network();
+    // Each step then seals one epoch.
+    network.fleet.tuning.max_sealed_batch_count = 4;
+    restart_archive(&mut network, LEADER, None);
     let mut sealer = network.hubs[LEADER].create_sealer(|| ());
     let (mut checkpoints, backup) = (Vec::new(), network.fleet.replicas[LEADER].store().clone());
     for _ in 0..30 {
