@@ -27,6 +27,9 @@ pub struct SyncArguments {
     /// Download the names of other boards even with --no-relay
     #[arg(long)]
     names: bool,
+    /// Neither send nor receive attachments
+    #[arg(long)]
+    skip_attachments: bool,
     /// Treat the link as an uplink at any rate: leave out the fleet's archived history
     #[arg(long)]
     metered: bool,
@@ -45,11 +48,22 @@ pub struct SyncArguments {
 }
 
 pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
-    let SyncArguments { address, no_relay, names, metered, local, courier, join, keep_closed } = arguments;
+    let SyncArguments {
+        address,
+        no_relay,
+        names,
+        skip_attachments,
+        metered,
+        local,
+        courier,
+        join,
+        keep_closed,
+    } = arguments;
     let request = SyncRequest {
         address,
         relay: Some(!no_relay),
         names,
+        skip_attachments,
         metered,
         local,
         courier,

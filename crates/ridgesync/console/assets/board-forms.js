@@ -122,7 +122,7 @@ export function openJoinForm(onJoined) {
   const listButton = createButton("Get its board list", async () => {
     if (!address.input.value.trim()) return joinForm.showMessage("Enter the address of a peer.", "failure");
     joinForm.showMessage("Getting the board list…", "warning");
-    const result = await runSync({ address: address.input.value, relay: false, names: true });
+    const result = await runSync({ address: address.input.value, relay: false, names: true, skip_attachments: true });
     joinForm.showMessage(result.isComplete ? "" : result.text, "failure");
     picker.reload();
   });

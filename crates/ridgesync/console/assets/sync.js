@@ -10,7 +10,7 @@ import { showNotice } from "./notices.js";
 import { describeUnarchivedAlerts, describeUnforwardedEdits, loadStatus } from "./status.js";
 
 /** @import {Session} from "./status.js" */
-/** @typedef {{address: string, relay: boolean, names?: boolean}} SyncRequest */
+/** @typedef {{address: string, relay: boolean, names?: boolean, skip_attachments?: boolean}} SyncRequest */
 /**
  * @typedef {object} SyncReport
  * @property {boolean} complete

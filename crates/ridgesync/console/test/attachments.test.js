@@ -37,3 +37,36 @@ test("a file is attached, requested on another device, saved, kept by an edit an
   assertClean();
   office.assertClean();
 });
+
+test("a file that is removed, or whose form is closed during the upload, is not sent", async (context) => {
+  const [hq, engine] = await startDevices(context, "hq", "engine-12");
+  const board = await hq.createBoard("Division A");
+  await hq.commit({ op: "create", board, item: "line", fields: { title: "Cut line" } });
+  await engine.syncWith(hq, [board]);
+  const { page } = await openBoard(context, engine, "Division A");
+  const chooseFile = async (/** @type {string} */ name) => {
+    await tapButton(findRow(page, "Cut line"), "Edit");
+    await tapButton(page, "Attach a file");
+    const file = { name, mimeType: "video/mp4", buffer: Buffer.alloc(1_000_000, name) };
+    await page.getByLabel("File", { exact: true }).setInputFiles(file);
+  };
+  await chooseFile("removed.mp4");
+  await submitForm(page);
+  await page.getByRole("button", { name: "removed.mp4" }).waitFor();
+  await tapButton(findRow(page, "Cut line"), "Edit");
+  await tapButton(page, "Remove the attachment");
+  await submitForm(page);
+
+  // The node stores the file, and its response never reaches the page.
+  const stored = new Promise((resolve) => page.route("**/v1/blobs?*", (route) => route.fetch().then(resolve)));
+  await chooseFile("cancelled.mp4");
+  await page.getByRole("button", { name: "Attach", exact: true }).click();
+  await stored;
+  await page.getByText("Close cancels that.").waitFor();
+  await Promise.all([page.waitForEvent("requestfailed"), tapButton(page, "Close")]);
+
+  await engine.syncWith(hq);
+  assert.deepEqual((await hq.readItems(board)).line.fields, { title: "Cut line" });
+  assert.equal((await engine.request("GET", "/v1/status")).attachments.withheld_count, 2);
+  assert.equal((await hq.request("GET", "/v1/status")).attachments.used_bytes, 0);
+});

@@ -101,7 +101,10 @@ impl AttachmentStore for Attachments {
         self.release_withheld(&mut self.index.lock(), &ids);
         if is_from_archive && !self.is_archive {
             let addition_id = self.generate_renewal_id();
-            ids.into_iter().for_each(|id| self.renew_addition(id, addition_id));
+            // The confirmation of an unarchived copy may be on its way.
+            let archived =
+                ids.into_iter().filter(|id| self.find_offer(*id).is_some_and(|copy| copy.is_archived));
+            archived.for_each(|id| self.renew_addition(id, addition_id));
         }
     }
 

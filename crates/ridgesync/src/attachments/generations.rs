@@ -149,7 +149,10 @@ impl Attachments {
         for &id in ids {
             let Some(mut entry) = index.remove_entry(id) else { continue };
             let is_complete = entry.download.is_none();
-            entry.flags = Flags { addition_id, is_archived: false, is_retained: is_complete, ..entry.flags };
+            let is_retained = is_complete && !entry.is_unsent();
+            // The archive may have been its only other holder.
+            let is_forwarded = entry.flags.is_forwarded && !entry.flags.is_archived;
+            entry.flags = Flags { addition_id, is_archived: false, is_retained, is_forwarded, ..entry.flags };
             let path = self.get_path(id, is_complete);
             let _ = open_file(&path, id, entry.length).and_then(|file| file.write_header(entry.flags));
             written.push((path, id, entry.length));

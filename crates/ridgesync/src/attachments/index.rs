@@ -94,8 +94,8 @@ impl Entry {
 
     /// Whether it was added here, and no other device is known to have had it.
     pub fn is_unsent(&self) -> bool {
-        let Flags { is_own, is_forwarded, is_archived, .. } = self.flags;
-        is_own && !is_forwarded && !is_archived
+        let Flags { is_own, is_forwarded, is_archived, is_retained, .. } = self.flags;
+        is_own && !is_forwarded && !is_archived && !is_retained
     }
 
     /// Whether the inventory lists it. A download has its full length only if it was complete, and then found damaged.

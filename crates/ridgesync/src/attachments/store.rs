@@ -313,13 +313,22 @@ impl Attachments {
         generate_addition_id(self.clock.now().wall_s, None)
     }
 
-    /// Makes an archived copy of `id` the unconfirmed addition `addition_id`, since an archive lacks it.
+    /// Makes a copy of `id` that is or was archived the unconfirmed addition `addition_id`, since an archive lacks it.
     pub(crate) fn renew_addition(&self, id: AttachmentId, addition_id: u64) {
-        let Some(copy) = self.find_offer(id).filter(|copy| copy.is_archived) else { return };
-        if !self.is_addition_confirmed(AttachmentOffer { addition_id, ..copy }) {
-            self.update_flags(&mut self.index.lock(), id, |flags| {
-                flags.merge_archival(addition_id, false);
-                (flags.is_forwarded, flags.is_retained) = (false, true);
+        let Some(copy) = self.find_offer(id) else { return };
+        if self.is_addition_confirmed(AttachmentOffer { addition_id, ..copy }) {
+            return;
+        }
+        let mut index = self.index.lock();
+        if index.get_entry(id).is_some_and(|entry| entry.flags.is_archived || entry.flags.is_retained) {
+            self.update_flags(&mut index, id, |flags| {
+                *flags = Flags {
+                    addition_id,
+                    is_archived: false,
+                    is_forwarded: false,
+                    is_retained: true,
+                    ..*flags
+                }
             });
         }
     }

@@ -22,7 +22,7 @@ pub(super) async fn sync_with_peer(
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> Response {
     let options = SyncOptions {
-        attachments: true,
+        attachments: !request.skip_attachments,
         relay: request.relay.unwrap_or(true),
         names: request.names,
         live: request.live,

@@ -418,6 +418,9 @@ pub struct SyncRequest {
     /// Downloads the names of other boards even without `relay`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub names: bool,
+    /// Transfers no attachment and no request for one, in either direction.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_attachments: bool,
     /// Treats the link as an uplink at any rate, which leaves out the fleet's archived history.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub metered: bool,

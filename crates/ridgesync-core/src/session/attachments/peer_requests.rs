@@ -44,7 +44,8 @@ impl PeerRequests {
         if self.0.is_empty() {
             return;
         }
-        let can_lead = inputs.is_relaying() && !channel.link.is_uplink() && !inputs.state.role().is_archive();
+        let has_archive = inputs.state.role().is_archive() || inputs.config.is_peer_archive;
+        let can_lead = inputs.is_relaying() && !channel.link.is_uplink() && !has_archive;
         let (mut capacity, mut dropped, mut declined) = (store.count_free_requests(), Vec::new(), Vec::new());
         self.0.retain(|&id, PeerRequest { hop_count, is_declined }| {
             let is_carried = store.find_request(id).is_some();
