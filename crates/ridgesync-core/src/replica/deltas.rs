@@ -1,4 +1,4 @@
-//! Stages the bytes of deltas, and installs a decoded one on the active boards.
+//! Stages the bytes of deltas, installs a decoded one on the active boards, and takes the bases for later ones.
 
 use super::staging::Staging;
 use crate::delivery::DeltaNews;
@@ -27,4 +27,18 @@ pub(super) fn ingest_delta_news(
         }
     };
     StagedDelta::apply_update(kind, update, &mut staging.store)
+}
+
+/// Takes a base if one is due, and removes a staged join whose boards have been left or have arrived in another way.
+pub(super) fn maintain_deltas(staging: &mut Staging<impl Store>) -> Result<(), StoreError> {
+    if staging.state.poll_delta_bases() {
+        staging.record(VisibilityEvent::DeltaBaseTaken)?;
+    }
+    let is_obsolete = staging.state.settings().tuning.uses_epochs
+        && StagedDelta::load(DeltaKind::Join, &staging.store).is_some()
+        && staging.state.snapshot_needs().list_needed_snapshots().is_empty();
+    if is_obsolete {
+        StagedDelta::apply_update(DeltaKind::Join, StagingUpdate::Completed, &mut staging.store)?;
+    }
+    Ok(())
 }

@@ -210,10 +210,7 @@ fn damaged_staged_bytes_are_replaced_by_steps_and_the_next_catch_up_is_a_delta_a
     let (tablet, now) = (&mut network.fleet.replicas[TABLET], network.fleet.now);
     apply_deliveries(tablet, vec![Delivery::Cache(key, Some(value))], now).unwrap();
     catch_up(&mut network, ARCHIVES[0]);
-    assert_eq!(
-        (count_forms(&network), count_paths(&network, [ProtocolPath::DeltaCorrupted])),
-        ([0, 1, 0], [1])
-    );
+    assert_eq!((count_forms(&network), count_paths(&network, [ProtocolPath::DeltaLost])), ([0, 1, 0], [1]));
     assert_equal_boards(&network, ARCHIVES[0], "AB");
     upload_entries(&mut network, ARCHIVES[0], 'A', 600);
     catch_up(&mut network, ARCHIVES[0]);
@@ -222,19 +219,22 @@ fn damaged_staged_bytes_are_replaced_by_steps_and_the_next_catch_up_is_a_delta_a
 
 #[test]
 fn a_tablet_that_cannot_replay_another_archives_delta_takes_steps() {
-    let mut network = create_network();
-    network.links.clear();
-    network.fleet.add_device("AB");
-    network.fleet.run_meeting(4, AUTHOR, false);
-    (0..400).for_each(|_| _ = network.fleet.add(4, "A"));
-    network.fleet.create_large_item(4, 'B', "large", 1, 20_000);
-    network.connect([4, ARCHIVES[1]], 1);
-    complete_meeting(&mut network);
-    upload_entries(&mut network, ARCHIVES[0], 'A', 600);
-    catch_up(&mut network, ARCHIVES[0]);
-    catch_up(&mut network, ARCHIVES[1]);
-    assert_eq!(count_paths(&network, [ProtocolPath::DeltaRefused, ProtocolPath::TransferStarted]), [1, 0]);
-    assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(700));
+    // The tablet refuses a long delta after its header, and a short one at its installation.
+    for item_length in [20_000, 1] {
+        let mut network = create_network();
+        network.links.clear();
+        let other = network.fleet.add_device("AB");
+        network.fleet.run_meeting(other, AUTHOR, false);
+        (0..400).for_each(|_| _ = network.fleet.add(other, "A"));
+        network.fleet.create_large_item(other, 'B', "large", 1, item_length);
+        network.connect([other, ARCHIVES[1]], 1);
+        complete_meeting(&mut network);
+        upload_entries(&mut network, ARCHIVES[0], 'A', 600);
+        catch_up(&mut network, ARCHIVES[0]);
+        catch_up(&mut network, ARCHIVES[1]);
+        assert_eq!(count_paths(&network, [ProtocolPath::DeltaLost, ProtocolPath::TransferStarted]), [1, 0]);
+        assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(700));
+    }
 }
 
 #[test]
@@ -275,8 +275,8 @@ fn a_tablet_that_takes_steps_gets_a_base_and_advances_it() {
     network.links.pop();
     restart_tablet(&mut network, Some(MIN_ENTRY_COUNT));
     catch_up(&mut network, ARCHIVES[0]);
-    let failures = count_paths(&network, [ProtocolPath::DeltaRefused, ProtocolPath::DeltaCorrupted]);
-    assert_eq!((count_forms(&network), failures), ([1, 0, 0], [0, 0]));
+    let failures = count_paths(&network, [ProtocolPath::DeltaLost]);
+    assert_eq!((count_forms(&network), failures), ([1, 0, 0], [0]));
     assert_equal_boards(&network, ARCHIVES[0], "AB");
 }
 
@@ -367,6 +367,42 @@ fn a_stalled_sealer_costs_its_timeout_and_the_rest_follows_the_delta() {
 }
 
 #[test]
+fn the_repairs_of_later_uploads_accompany_a_delta_only_while_they_are_few() {
+    for (max_repair_count, expected_count) in [(48, 1), (0, 0)] {
+        let mut network = create_network();
+        network.links.clear();
+        network.fleet.tuning.max_undivided_repair_count = max_repair_count;
+        network.fleet.restart(ARCHIVES[0]);
+        let editor = network.fleet.add_device("A");
+        network.fleet.run_meeting(editor, AUTHOR, false);
+        upload_entries(&mut network, ARCHIVES[0], 'A', 600);
+        let mut sealer = network.hubs[ARCHIVES[0]].create_sealer(|| ());
+        let mut seal_epoch = |network: &Network| {
+            let archive = &network.fleet.replicas[ARCHIVES[0]];
+            sealer.seal_archived_cut(&archive.view(), archive.store(), network.fleet.now).unwrap();
+        };
+        seal_epoch(&network);
+        network.fleet.add(TABLET, "A");
+        network.dial_archive(TABLET);
+        network.run_for(2_000);
+        let fleet = &mut network.fleet;
+        let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+        for (author, operation) in [
+            (AUTHOR, json!({"op": "move", "board": source, "item": "task-0", "to": destination})),
+            (editor, json!({"op": "set", "board": source, "item": "task-0", "fields": {"a": 1}})),
+        ] {
+            let dot = fleet.commit(author, json!([operation]));
+            fleet.copy_entry(dot, author, ARCHIVES[0]);
+        }
+        seal_epoch(&network);
+        network.run_until(400, |network| network.links[0].get_dialer_progress().is_current);
+        assert_eq!(count_paths(&network, [ProtocolPath::DeltaAccompanied]), [expected_count]);
+        assert_equal_boards(&network, ARCHIVES[0], "AB");
+        assert_eq!((count_forms(&network), network.fleet.get_status(TABLET).repair_count), ([0, 1, 0], 0));
+    }
+}
+
+#[test]
 fn an_interrupted_join_continues_at_the_other_archive_and_becomes_current() {
     let mut network = create_network();
     upload_entries(&mut network, ARCHIVES[0], 'C', 600);
@@ -380,6 +416,21 @@ fn an_interrupted_join_continues_at_the_other_archive_and_becomes_current() {
     catch_up(&mut network, ARCHIVES[1]);
     assert_eq!(count_paths(&network, [ProtocolPath::DeltaJoin, ProtocolPath::DeltaResumed]), [1, 1]);
     assert_equal_boards(&network, ARCHIVES[1], "ABC");
+    assert_eq!(list_long_rows(&network), []);
+}
+
+#[test]
+fn the_bytes_of_a_join_are_removed_once_its_board_is_left() {
+    let mut network = create_network();
+    upload_entries(&mut network, ARCHIVES[0], 'C', 600);
+    network.fleet.change_replica_set(TABLET, "C", "");
+    network.dial_archive(TABLET);
+    network.run_until(400, |network| network.links[1].byte_count > 20_000);
+    network.links.pop();
+    network.fleet.pass_time(60);
+    assert_ne!(list_long_rows(&network), []);
+    network.fleet.change_replica_set(TABLET, "", "C");
+    network.fleet.pass_time(60);
     assert_eq!(list_long_rows(&network), []);
 }
 

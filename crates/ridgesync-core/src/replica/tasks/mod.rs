@@ -52,10 +52,11 @@ use self::transfers::TransferApplication;
 use self::visible_cut::CutExtension;
 use self::write_offs::apply_write_offs;
 use super::alerts::{expire_alerts, follow_alert_scopes};
+use super::deltas::maintain_deltas;
 use super::duplicates::{index_released_entries, report_used_boards};
 use super::staging::Staging;
 use crate::Time;
-use crate::state::{RelayEvent, State, VisibilityEvent};
+use crate::state::{RelayEvent, State};
 use crate::store::{Store, StoreError};
 
 /// A task of [`Tasks::advance`].
@@ -191,9 +192,7 @@ impl Tasks {
         make_room_for_history(staging, wall_s)?;
         self.backlog_limit.run_check(staging, now)?;
         release_transient_state(staging, wall_s)?;
-        if staging.state.poll_delta_bases() {
-            staging.record(VisibilityEvent::DeltaBaseTaken)?;
-        }
+        maintain_deltas(staging)?;
         // Repairs precede the expiry of the values that they read.
         while repair_slots(staging, &mut self.repair, now)? {}
         self.slot_expiry.run_step(staging, now)?;

@@ -189,7 +189,7 @@ impl DeltaReceiver {
             }
         };
         if !is_usable {
-            self.give_up(ProtocolPath::DeltaRefused, is_final, inputs, channel);
+            self.give_up(is_final, inputs, channel);
         }
     }
 
@@ -262,7 +262,7 @@ impl DeltaReceiver {
     fn decode_bytes(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> Result<(), SessionError> {
         let bytes = std::mem::take(&mut self.bytes);
         if xxh3_64(&bytes) != self.identity.hash {
-            self.give_up(ProtocolPath::DeltaCorrupted, true, inputs, channel);
+            self.give_up(true, inputs, channel);
             return Ok(());
         }
         let (cut, base) = match &self.effect {
@@ -276,11 +276,11 @@ impl DeltaReceiver {
             Ok(changes) => changes,
             // A wrong base can also make the bytes look malformed.
             Err(_) if base.is_some() => {
-                self.give_up(ProtocolPath::DeltaCorrupted, false, inputs, channel);
+                self.give_up(false, inputs, channel);
                 return Ok(());
             }
             Err(error) => {
-                self.give_up(ProtocolPath::DeltaCorrupted, true, inputs, channel);
+                self.give_up(true, inputs, channel);
                 return Err(DecodeError::for_value("a delta", error, "one that follows its format").into());
             }
         };
@@ -297,8 +297,8 @@ impl DeltaReceiver {
         Ok(())
     }
 
-    fn give_up(&mut self, path: ProtocolPath, is_final: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
-        inputs.hub.count_path(path);
+    fn give_up(&mut self, is_final: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
+        inputs.hub.count_path(ProtocolPath::DeltaLost);
         (self.status, self.bytes) = (DeltaStatus::Lost, Vec::new());
         channel.deliveries.push(DeltaNews::Staged(self.kind, StagingUpdate::Lost { is_final }).into());
     }

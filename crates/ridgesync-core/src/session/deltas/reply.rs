@@ -204,20 +204,30 @@ impl DeltaReply {
             Some(due) => due.view.clone(),
             None => hub.lock_recent_views().record_view(state, now),
         };
-        // Without the repairs of the epoch's conflicts, the requester would write them itself.
-        let archives = hub.list_connected_archives(now);
-        let candidates = (state.visible().difference(&base).intersection(state.whole()))
-            .filter_devices(|device| device == state.device() || archives.contains(&device));
-        let candidates = if sends_entries { candidates } else { candidates.intersection(&held) };
-        let reachable = Walker::default().walk(store, &base, &candidates, MAX_ACCOMPANYING_COUNT)?;
-        let (filter, mut touching) = (BoardFilter::new(&request.scope), Vec::new());
-        store.scan_dots(&reachable.difference(&base), &mut |entry| {
-            touching.extend(filter.is_touched_by(entry).then_some(entry.dot))
-        })?;
         let required = match &request.purpose {
             Purpose::Active(active) => active.required.intersection(state.visible()),
             _ => DotSet::new(),
         };
+        let archives = hub.list_connected_archives(now);
+        let candidates = (state.visible().difference(&base).intersection(state.whole()))
+            .filter_devices(|device| device == state.device() || archives.contains(&device));
+        let unsent = candidates.difference(&held);
+        // In a burst, the epoch has later uploads than the due view, and all of their repairs would go to every requester whole.
+        // It derives those that it lacks, and gets them trimmed once they are archived.
+        let later = unsent.difference(&due_view.visible);
+        let omitted = match sends_entries {
+            true if later.count_dots() <= inputs.get_tuning().max_undivided_repair_count as u64 => {
+                DotSet::new()
+            }
+            true => later,
+            false => unsent,
+        };
+        let reachable =
+            Walker::default().walk(store, &base, &candidates.difference(&omitted), MAX_ACCOMPANYING_COUNT)?;
+        let (filter, mut touching) = (BoardFilter::new(&request.scope), Vec::new());
+        store.scan_dots(&reachable.difference(&base), &mut |entry| {
+            touching.extend(filter.is_touched_by(entry).then_some(entry.dot))
+        })?;
         let needed = required.union(&DotSet::from_prefixes(touching)).intersection(&reachable);
         let cut = close_cut(store, &base, &needed)?.to_dots();
         let mut entries = Vec::new();

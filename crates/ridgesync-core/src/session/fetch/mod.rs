@@ -660,6 +660,9 @@ impl Fetch {
     ) {
         let (state, before) = (inputs.state, &open.view.0);
         let Outcome { has_more, is_cancelled, is_obsolete, is_stale, ref reached, .. } = open.outcome;
+        if open.outcome.is_delta && reached.as_ref().is_some_and(|(cut, _)| !cut.is_subset(state.visible())) {
+            inputs.hub.count_path(ProtocolPath::DeltaLost);
+        }
         for round in self.rounds.iter_mut().flatten() {
             (round.is_listed, round.next_listing_ms) = (false, None);
         }

@@ -47,6 +47,8 @@ pub struct Outcome {
     /// Whether the rest of the response is discarded, since a frame could not be decoded or another archive was first.
     is_discarded: bool,
     pub is_stale: bool,
+    /// Whether `reached` is that of a delta.
+    pub is_delta: bool,
     /// The history that the response omits, since it exceeds the relay budget.
     pub truncated_cut: DotSet,
     /// The cut that the complete response reaches, and the boards that it serves.
@@ -220,7 +222,7 @@ impl OpenStream {
             }
             (Response::Slots(frame), _, Receiver::Delta(receiver)) => {
                 receiver.receive_bytes(frame.as_bytes(), inputs, channel)?;
-                self.outcome.reached = receiver.get_reached();
+                (self.outcome.reached, self.outcome.is_delta) = (receiver.get_reached(), true);
                 if receiver.get_status() == DeltaStatus::Lost {
                     self.discard_response(stream, channel);
                 }

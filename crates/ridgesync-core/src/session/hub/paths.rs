@@ -46,10 +46,8 @@ define_paths! {
     DeltaResumed = "delta_resumed",
     /// Entries of archives beyond its epoch were sent with a delta.
     DeltaAccompanied = "delta_accompanied",
-    /// A tablet gave up a delta that its boards, its log or its base did not fit.
-    DeltaRefused = "delta_refused",
-    /// The bytes of a delta had another hash, or did not decode.
-    DeltaCorrupted = "delta_corrupted",
+    /// A tablet gave up a delta that did not decode, or that its boards, its log or its base did not fit.
+    DeltaLost = "delta_lost",
     /// A request stopped waiting for an epoch with its upload.
     EpochTimedOut = "epoch_timed_out",
     /// A request included the boards of other tablets on the local network.
