@@ -66,6 +66,12 @@ Half of the first variant's profile was `malloc`, and cloning and dropping chunk
 **The target of 2 GB is missed,** before the archive has served anything. The store has each version as a whole slot, 275 bytes with its tables, where the prototype had 90 MB a day of parsed and compressed ones.
 `max_version_bytes` bounds the growth at 768 MiB of replaced versions, but that is about three days of this fleet, not seven. A tablet that is older gets a transfer.
 
+## On real nodes
+
+`fleet benchmark shift-change --epochs --seed 27010 --hours 72 --restarts-per-day 1.5 --workload uneven --gateways=false --tablets 200 --boards 1000 --sessions 16 --running-archives 2 --fault kill=5`, once:
+all 16 tablets caught up by deltas, and both archives ended on the same epoch in both runs. When the leader was killed, the other archive continued 10 responses at their byte offsets, and the restarted one took its chain.
+The kill cost the median tablet 5.3 s and 80 kB, which I did not trace.
+
 ## What failed
 
 - **I asserted that the archived cut is closed.** Seed 257 of the model with write-offs refuted that: an archive's own entry was written off before any other device stored it, and a reissue that depends
