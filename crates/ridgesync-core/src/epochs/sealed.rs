@@ -250,10 +250,7 @@ impl SealedEpochs {
 
     /// An estimate of the memory of the versions that the latest epoch has replaced.
     pub(super) fn count_history_bytes(&self) -> u64 {
-        let (slot_count, version_count) =
-            (self.boards.values().map(BoardState::slot_count).sum(), self.versions.count_versions());
-        self.versions.count_bytes() / version_count.max(1) as u64
-            * version_count.saturating_sub(slot_count) as u64
+        self.versions.count_replaced_bytes()
     }
 
     pub(super) fn get_chain(&self) -> &Chain {

@@ -100,7 +100,7 @@ impl Slot {
     }
 
     /// Copies `bytes` without a check. They must be what [`Slot::as_bytes`] gave, or a later method panics.
-    pub(super) fn from_saved_bytes(bytes: &[u8]) -> Self {
+    pub(crate) fn from_saved_bytes(bytes: &[u8]) -> Self {
         Self(bytes.into())
     }
 

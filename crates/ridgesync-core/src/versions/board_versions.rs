@@ -1,14 +1,16 @@
-//! The versions of one board's slots.
+//! The versions of one board's slots: the latest of each whole, and the others as patches of their successors.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use super::EpochNumber;
 use super::checksum::compute_slot_checksum;
+use super::patches::{apply_patch, select_patch, write_patch};
 use crate::codec::delta::SlotClass;
 use crate::items::{BoardState, ItemKey, Slot};
 
-/// The slots in one chunk. Clones of a board share its chunks.
-const CHUNK_LENGTH: usize = 32;
+/// The slots, or the patches, in one chunk. Clones of a board share the chunks that neither has changed.
+const CHUNK_LENGTH: usize = 16;
 
 const NO_VERSION: u32 = u32::MAX;
 
@@ -22,12 +24,16 @@ struct Contents {
     rows: Vec<Row>,
     /// The versions that a later one has replaced.
     earlier: Vec<Version>,
-    /// The slots in the order of their appending, [`CHUNK_LENGTH`] in each chunk.
-    chunks: Vec<Arc<[Slot]>>,
-    /// The slots that follow `chunks`, fewer than [`CHUNK_LENGTH`].
+    /// For each row, in the order of their creation, its latest slot or the one that its tombstone has removed.
+    slot_chunks: Vec<Arc<[Slot]>>,
+    /// The slots that follow `slot_chunks`, fewer than [`CHUNK_LENGTH`].
     last_slots: Vec<Slot>,
+    /// For each of `earlier`, the patch that gives its slot from that of its successor.
+    patch_chunks: Vec<Arc<[u8]>>,
+    last_patches: Vec<u8>,
     last_epoch: EpochNumber,
     slot_bytes: u64,
+    patch_bytes: u64,
 }
 
 /// The versions of one key.
@@ -43,8 +49,8 @@ pub(super) struct Version {
     pub epoch: EpochNumber,
     /// See [`compute_slot_checksum`]. It is 0 for a tombstone.
     pub checksum: u32,
-    /// For a tombstone, that of the removed slot, which has the key.
-    slot_index: u32,
+    /// For the latest version, the index of its slot. For another, the offset of its patch in its chunk.
+    position: u32,
     /// An index into [`Contents::earlier`], or [`NO_VERSION`].
     previous: u32,
     pub class: SlotClass,
@@ -78,25 +84,24 @@ impl BoardVersions {
                 position.is_ok() || old.is_none(),
                 "previous has the slot {old:?}, which was not appended"
             );
-            let replaced = position.ok().map(|index| contents.rows[index].latest);
-            let latest = Version {
+            let mut latest = Version {
                 epoch,
                 checksum: new.map_or(0, compute_slot_checksum),
-                slot_index: match (new, replaced) {
-                    (Some(slot), _) => contents.push_slot(slot.clone()),
-                    (None, replaced) => replaced.expect("a removed slot has a row").slot_index,
-                },
-                previous: replaced.map_or(NO_VERSION, |version| contents.push_earlier(version)),
+                position: 0,
+                previous: NO_VERSION,
                 class: new.map_or(SlotClass::Hidden, SlotClass::from_slot),
                 is_tombstone: new.is_none(),
             };
-            match position {
-                Ok(_) => contents.rows[index].latest = latest,
-                Err(_) => new_rows.push((index, Row { key_hash: key.compute_hash(), latest })),
+            if position.is_ok() {
+                contents.replace_version(index, latest, new);
+            } else {
+                latest.position = contents.push_slot(new.expect("a removed slot has a row").clone());
+                new_rows.push((index, Row { key_hash: key.compute_hash(), latest }));
             }
             (start, version_count) = (index, version_count + 1);
         }
         contents.insert_rows(&new_rows);
+        contents.release_spare_capacity();
         version_count
     }
 
@@ -118,20 +123,45 @@ impl BoardVersions {
         self.find_version(row, epoch).filter(|version| !version.is_tombstone)
     }
 
-    /// The slot of `version`, or the one that it has removed.
+    /// The latest slot of `row`, or the one that its tombstone has removed. It has the key.
     #[inline]
-    pub(super) fn get_slot(&self, version: &Version) -> &Slot {
-        self.0.get_slot(version)
+    pub(super) fn get_latest_slot(&self, row: &Row) -> &Slot {
+        self.0.get_slot(row)
     }
 
-    /// The versions and tombstones that `epoch` has, ascending by key.
-    pub(super) fn list_current(&self, epoch: EpochNumber) -> impl Iterator<Item = &Version> {
-        self.get_rows().iter().filter_map(move |row| self.find_version(row, epoch))
+    /// The slot of the version of `row` that `epoch` has, which must exist. `buffers` are scratch space.
+    #[inline]
+    pub(super) fn build_slot(
+        &self,
+        row: &Row,
+        epoch: EpochNumber,
+        buffers: &mut [Vec<u8>; 2],
+    ) -> Cow<'_, Slot> {
+        let (mut version, latest) = (&row.latest, self.get_latest_slot(row));
+        if version.epoch <= epoch {
+            return Cow::Borrowed(latest);
+        }
+        let ([source, target], mut is_latest) = (buffers, true);
+        while version.epoch > epoch {
+            let bytes = if std::mem::take(&mut is_latest) { latest.as_bytes() } else { &source[..] };
+            apply_patch(bytes, self.0.get_patches(version.previous), target);
+            std::mem::swap(source, target);
+            version = &self.0.earlier[version.previous as usize];
+        }
+        Cow::Owned(Slot::from_saved_bytes(source))
     }
 
-    /// Loads the replaced versions into the CPU's cache. Their chains would miss it at each step.
+    /// The versions and tombstones that `epoch` has, ascending by key, each with its row.
+    pub(super) fn list_current(&self, epoch: EpochNumber) -> impl Iterator<Item = (&Row, &Version)> {
+        self.get_rows().iter().filter_map(move |row| Some((row, self.find_version(row, epoch)?)))
+    }
+
+    /// Loads the replaced versions and their patches into the CPU's cache. Their chains would miss it at each step.
     pub(super) fn prefetch_versions(&self) {
         std::hint::black_box(self.0.earlier.iter().step_by(2).fold(0, |sum, version| sum ^ version.epoch));
+        for chunk in &self.0.patch_chunks {
+            std::hint::black_box(chunk.iter().step_by(64).fold(0, |sum, byte| sum ^ byte));
+        }
     }
 
     /// Whether a version may be later than `epoch`.
@@ -143,10 +173,15 @@ impl BoardVersions {
         self.0.rows.len() + self.0.earlier.len()
     }
 
-    /// The memory of the tables and of the slots, which boards may share.
+    /// Its memory, with the latest slots, which boards may share.
     pub(super) fn count_bytes(&self) -> u64 {
-        let table_bytes = self.0.rows.len() * size_of::<Row>() + self.0.earlier.len() * size_of::<Version>();
-        (table_bytes + self.count_versions() * 2 * size_of::<Slot>()) as u64 + self.0.slot_bytes
+        let row_bytes = self.0.rows.len() * (size_of::<Row>() + 2 * size_of::<Slot>());
+        row_bytes as u64 + self.0.slot_bytes + self.count_replaced_bytes()
+    }
+
+    /// The memory of the versions that a later one has replaced.
+    pub(super) fn count_replaced_bytes(&self) -> u64 {
+        (self.0.earlier.len() * size_of::<Version>()) as u64 + self.0.patch_bytes
     }
 
     /// Keeps only what the epochs from `first` to `last` have.
@@ -156,21 +191,23 @@ impl BoardVersions {
         if self.get_rows().iter().all(is_needed) {
             return self.clone();
         }
-        let (mut contents, mut versions) = (Contents::default(), Vec::<&Version>::new());
+        let (mut contents, mut versions, mut buffers) =
+            (Contents::default(), Vec::<&Version>::new(), Default::default());
         for row in self.get_rows() {
+            versions.clear();
             versions.extend(self.select_versions(row, first, last));
-            let mut latest: Option<Version> = None;
-            while let Some(version) = versions.pop() {
-                let slot_index = match latest.filter(|_| version.is_tombstone) {
-                    Some(removed) => removed.slot_index,
-                    None => contents.push_slot(self.get_slot(version).clone()),
-                };
-                let previous = latest.map_or(NO_VERSION, |version| contents.push_earlier(version));
-                latest = Some(Version { slot_index, previous, ..*version });
-                contents.last_epoch = contents.last_epoch.max(version.epoch);
+            let Some(&latest) = versions.first() else { continue };
+            let mut previous = NO_VERSION;
+            for pair in versions.windows(2).rev() {
+                let patch = select_patch(self.0.get_patches(pair[0].previous));
+                previous = contents
+                    .push_earlier(Version { previous, ..*pair[1] }, |output| output.extend_from_slice(patch));
             }
-            contents.rows.extend(latest.map(|latest| Row { latest, ..*row }));
+            let position = contents.push_slot(self.build_slot(row, last, &mut buffers).into_owned());
+            contents.rows.push(Row { latest: Version { position, previous, ..*latest }, ..*row });
+            contents.last_epoch = contents.last_epoch.max(latest.epoch);
         }
+        contents.release_spare_capacity();
         Self(Arc::new(contents))
     }
 
@@ -202,31 +239,73 @@ impl BoardVersions {
 
 impl Contents {
     #[inline]
-    fn get_slot(&self, version: &Version) -> &Slot {
-        let index = version.slot_index as usize;
-        &self.chunks.get(index / CHUNK_LENGTH).map_or(&self.last_slots[..], |chunk| chunk)
-            [index % CHUNK_LENGTH]
+    fn get_slot(&self, row: &Row) -> &Slot {
+        let index = row.latest.position as usize;
+        let chunk = self.slot_chunks.get(index / CHUNK_LENGTH).map_or(&self.last_slots[..], |chunk| chunk);
+        &chunk[index % CHUNK_LENGTH]
+    }
+
+    /// The patch of the element of `earlier` at `index`, and the rest of its chunk.
+    #[inline]
+    fn get_patches(&self, index: u32) -> &[u8] {
+        let chunk = self
+            .patch_chunks
+            .get(index as usize / CHUNK_LENGTH)
+            .map_or(&self.last_patches[..], |chunk| chunk);
+        &chunk[self.earlier[index as usize].position as usize..]
     }
 
     /// The index of the row with `key`, or else of the next one. No row before `start` has a key of at least `key`.
     fn find_row(&self, start: usize, key: ItemKey<'_>) -> Result<usize, usize> {
-        let position = self.rows[start..].binary_search_by(|row| self.get_slot(&row.latest).key().cmp(&key));
+        let position = self.rows[start..].binary_search_by(|row| self.get_slot(row).key().cmp(&key));
         position.map(|index| start + index).map_err(|index| start + index)
     }
 
+    /// Makes `version` the latest of the row at `index`. It has `slot`, unless it is a tombstone.
+    fn replace_version(&mut self, index: usize, version: Version, slot: Option<&Slot>) {
+        let replaced = self.rows[index].latest;
+        let (position, old) = (replaced.position as usize, self.get_slot(&self.rows[index]).clone());
+        let new = slot.unwrap_or(&old);
+        let previous =
+            self.push_earlier(replaced, |output| write_patch(new.as_bytes(), old.as_bytes(), output));
+        self.rows[index].latest = Version { position: replaced.position, previous, ..version };
+        self.slot_bytes = self.slot_bytes + new.as_bytes().len() as u64 - old.as_bytes().len() as u64;
+        let chunk =
+            self.slot_chunks.get_mut(position / CHUNK_LENGTH).map_or(&mut self.last_slots[..], Arc::make_mut);
+        chunk[position % CHUNK_LENGTH] = new.clone();
+    }
+
     fn push_slot(&mut self, slot: Slot) -> u32 {
-        let index = self.chunks.len() * CHUNK_LENGTH + self.last_slots.len();
+        let index = self.slot_chunks.len() * CHUNK_LENGTH + self.last_slots.len();
         self.slot_bytes += slot.as_bytes().len() as u64;
         self.last_slots.push(slot);
         if self.last_slots.len() == CHUNK_LENGTH {
-            self.chunks.push(std::mem::take(&mut self.last_slots).into());
+            self.slot_chunks.push(std::mem::take(&mut self.last_slots).into());
         }
-        u32::try_from(index).expect("a board has fewer than 2^32 versions")
+        u32::try_from(index).expect("a board has fewer than 2^32 slots")
     }
 
-    fn push_earlier(&mut self, version: Version) -> u32 {
-        self.earlier.push(version);
-        self.earlier.len() as u32 - 1
+    /// Appends `version` to `earlier`, and returns its index. `write_patch` appends its patch.
+    fn push_earlier(&mut self, version: Version, write_patch: impl FnOnce(&mut Vec<u8>)) -> u32 {
+        let start = self.last_patches.len();
+        write_patch(&mut self.last_patches);
+        self.patch_bytes += (self.last_patches.len() - start) as u64;
+        let position = u32::try_from(start).expect("the patches of a chunk have less than 4 GiB");
+        self.earlier.push(Version { position, ..version });
+        if self.earlier.len().is_multiple_of(CHUNK_LENGTH) {
+            self.patch_chunks.push(std::mem::take(&mut self.last_patches).into());
+        }
+        u32::try_from(self.earlier.len()).expect("a board has fewer than 2^32 versions") - 1
+    }
+
+    /// A push to a cloned vector doubles its capacity, which the next clone would not use.
+    fn release_spare_capacity(&mut self) {
+        self.rows.shrink_to_fit();
+        self.earlier.shrink_to_fit();
+        self.slot_chunks.shrink_to_fit();
+        self.last_slots.shrink_to_fit();
+        self.patch_chunks.shrink_to_fit();
+        self.last_patches.shrink_to_fit();
     }
 
     /// Inserts each of `new_rows` before the row that has its index now. The indices ascend.

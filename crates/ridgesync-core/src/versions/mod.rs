@@ -8,6 +8,7 @@ mod checksum;
 mod compact;
 mod delta;
 mod installation;
+mod patches;
 mod plain;
 mod planning;
 mod store;

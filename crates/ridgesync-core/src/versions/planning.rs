@@ -1,11 +1,15 @@
 //! Selects the changed slots of a scope, groups them by item, and finds the receiver's slot that names each item.
 
+use std::borrow::Cow;
+use std::cell::{Cell, OnceCell};
+
 use foldhash::{HashMap, HashMapExt};
 
 use super::board_versions::Version;
 use super::{BoardChanges, BoardVersions, DeltaContext, EpochNumber};
-use crate::codec::delta::{Anchor, ChangedItem, ChangedSlot, DeltaPlan, SlotClass};
+use crate::codec::delta::{Anchor, ChangedItem, ChangedSlot, DeltaPlan, SlotClass, prefetch_slots};
 use crate::items::Slot;
+use crate::types::prefetch::PREFETCH_COUNT;
 
 /// The bits of the filter that spares most unchanged slots a search among the changed items.
 const FILTER_BITS: usize = 1 << 20;
@@ -19,6 +23,15 @@ struct Item {
     change_count: u32,
     /// The preference for its best anchor so far, and the index of that among the candidates.
     anchor: Option<(u8, u32)>,
+}
+
+/// Owns the slots of a plan that patches have given.
+pub(super) struct RebuiltSlots {
+    /// For each board, its rows with a version after the first epoch.
+    row_counts: Vec<usize>,
+    /// Each of those rows needs at most one for each epoch of the delta.
+    cells: Vec<OnceCell<Slot>>,
+    used_count: Cell<usize>,
 }
 
 /// The changed slots of a scope.
@@ -37,10 +50,10 @@ struct Changes<'a> {
 /// The plan of the delta on `boards`, which are those of `context`, and the tombstones. Without `from`, it has every slot.
 pub(super) fn plan_delta<'a>(
     context: &DeltaContext<'_>,
-    boards: &'a [BoardVersions],
+    (boards, rebuilt): (&'a [BoardVersions], &'a RebuiltSlots),
     (from, to): (Option<EpochNumber>, EpochNumber),
 ) -> (DeltaPlan<'a>, Vec<BoardChanges>) {
-    let mut changes = list_changes(context, boards, (from, to));
+    let mut changes = list_changes(context, (boards, rebuilt), (from, to));
     let (mut base_counts, mut candidates) = (vec![[0; SlotClass::COUNT]; boards.len()], Vec::new());
     let mut earlier_bases = changes.earlier_bases.iter();
     for ((board, versions), counts) in (0..).zip(boards).zip(&mut base_counts) {
@@ -50,7 +63,7 @@ pub(super) fn plan_delta<'a>(
                 latest if latest.epoch > from => {
                     earlier_bases.next().copied().expect("list_changes has read the row")
                 }
-                latest => (!latest.is_tombstone).then(|| (latest.class, versions.get_slot(latest))),
+                latest => (!latest.is_tombstone).then(|| (latest.class, versions.get_latest_slot(row))),
             };
             let Some((class, slot)) = base else { continue };
             let (rank, (word, bit)) = (counts[class as usize], locate_bit(row.key_hash));
@@ -72,16 +85,11 @@ pub(super) fn plan_delta<'a>(
 
 fn list_changes<'a>(
     context: &DeltaContext<'_>,
-    boards: &'a [BoardVersions],
+    (boards, rebuilt): (&'a [BoardVersions], &'a RebuiltSlots),
     (from, to): (Option<EpochNumber>, EpochNumber),
 ) -> Changes<'a> {
-    let is_later = |version: &Version| Some(version.epoch) > from;
-    let count_rows = |versions: &BoardVersions| match from {
-        Some(from) if !versions.has_version_after(from) => 0,
-        _ => versions.get_rows().iter().filter(|row| is_later(&row.latest)).count(),
-    };
-    let row_counts = Vec::from_iter(boards.iter().map(count_rows));
-    let row_count = row_counts.iter().sum();
+    let (is_later, row_count) =
+        (|version: &Version| Some(version.epoch) > from, rebuilt.row_counts.iter().sum());
     let mut changes = Changes {
         slots: Vec::with_capacity(row_count),
         items: Vec::with_capacity(row_count),
@@ -90,36 +98,84 @@ fn list_changes<'a>(
         earlier_bases: Vec::with_capacity(row_count),
         tombstones: Vec::new(),
     };
-    for ((board, versions), row_count) in (0..).zip(boards).zip(row_counts).filter(|(_, count)| *count > 0) {
+    let (mut rows, mut patched_slots, mut buffers) = (Vec::new(), Vec::new(), Default::default());
+    for ((board, versions), row_count) in
+        (0..).zip(boards).zip(&rebuilt.row_counts).filter(|(_, count)| **count > 0)
+    {
         let (id, mut removed) = (context.boards[board as usize], Vec::new());
         let base_epoch = from.filter(|_| context.has_base(id));
         if base_epoch.is_some() && row_count * MAX_PREFETCH_FACTOR > versions.count_versions() {
             versions.prefetch_versions();
         }
-        for row in versions.get_rows().iter().filter(|row| is_later(&row.latest)) {
-            let base = base_epoch.and_then(|epoch| versions.find_slot(row, epoch));
-            let base = base.map(|version| (version.class, versions.get_slot(version)));
-            changes.earlier_bases.extend(base_epoch.map(|_| base));
-            let Some(version) = versions.find_version(row, to).filter(|version| is_later(version)) else {
-                continue;
-            };
-            let slot = versions.get_slot(version);
-            if version.is_tombstone {
-                removed.extend(from.map(|_| slot.key().into()));
-                continue;
+        let find_base =
+            |row| base_epoch.and_then(|epoch| Some((epoch, versions.find_slot(row, epoch)?.class)));
+        rows.clear();
+        rows.extend(
+            versions.get_rows().iter().filter(|row| is_later(&row.latest)).map(|row| (row, find_base(row))),
+        );
+        for (position, &(row, base)) in rows.iter().enumerate() {
+            if position % PREFETCH_COUNT == 0 {
+                let patched = rows[position..].iter().take(PREFETCH_COUNT).filter(|(_, base)| base.is_some());
+                patched_slots.clear();
+                patched_slots.extend(patched.map(|(row, _)| versions.get_latest_slot(row)));
+                prefetch_slots(&patched_slots);
             }
-            let index = *changes.indices.entry(row.key_hash).or_insert(changes.items.len() as u32);
-            changes.items.extend((index as usize == changes.items.len()).then(Item::default));
-            changes.items[index as usize].change_count += 1;
-            changes.slots.push((index, ChangedSlot { board, slot, base: base.map(|(_, slot)| slot) }));
-            let (word, bit) = locate_bit(row.key_hash);
-            changes.filter[word] |= bit;
+            let mut build_slot = |epoch| rebuilt.keep_slot(versions.build_slot(row, epoch, &mut buffers));
+            let base = base.map(|(epoch, class)| (class, build_slot(epoch)));
+            changes.earlier_bases.extend(base_epoch.map(|_| base));
+            match versions.find_version(row, to).filter(|version| is_later(version)) {
+                Some(version) if version.is_tombstone => {
+                    removed.extend(from.map(|_| versions.get_latest_slot(row).key().into()));
+                }
+                Some(_) => {
+                    let change =
+                        ChangedSlot { board, slot: build_slot(to), base: base.map(|(_, slot)| slot) };
+                    changes.add_change(row.key_hash, change);
+                }
+                None => {}
+            }
         }
         changes
             .tombstones
             .extend((!removed.is_empty()).then(|| BoardChanges { removed, ..BoardChanges::new(id) }));
     }
     changes
+}
+
+impl<'a> Changes<'a> {
+    #[inline]
+    fn add_change(&mut self, key_hash: u64, change: ChangedSlot<'a>) {
+        let index = *self.indices.entry(key_hash).or_insert(self.items.len() as u32);
+        self.items.extend((index as usize == self.items.len()).then(Item::default));
+        self.items[index as usize].change_count += 1;
+        self.slots.push((index, change));
+        let (word, bit) = locate_bit(key_hash);
+        self.filter[word] |= bit;
+    }
+}
+
+impl RebuiltSlots {
+    /// Makes room for a delta on `boards` that starts at the epoch `from`.
+    pub fn new(boards: &[BoardVersions], from: Option<EpochNumber>) -> Self {
+        let count_rows = |versions: &BoardVersions| match from {
+            None => versions.get_rows().len(),
+            Some(from) if !versions.has_version_after(from) => 0,
+            Some(from) => versions.get_rows().iter().filter(|row| row.latest.epoch > from).count(),
+        };
+        let row_counts = Vec::from_iter(boards.iter().map(count_rows));
+        let cell_count = row_counts.iter().sum::<usize>() * (1 + from.iter().len());
+        Self { row_counts, cells: vec![OnceCell::new(); cell_count], used_count: Cell::new(0) }
+    }
+
+    #[inline]
+    fn keep_slot<'a>(&'a self, slot: Cow<'a, Slot>) -> &'a Slot {
+        match slot {
+            Cow::Borrowed(slot) => slot,
+            Cow::Owned(slot) => {
+                self.cells[self.used_count.replace(self.used_count.get() + 1)].get_or_init(|| slot)
+            }
+        }
+    }
 }
 
 /// The word of [`Changes::filter`] that has the bit for `hash`, and that bit.

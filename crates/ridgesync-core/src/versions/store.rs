@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, PoisonError};
 
 use super::checksum::finish_board_checksum;
 use super::compact::{encode_modelled, encode_unmodelled};
-use super::planning::plan_delta;
+use super::planning::{RebuiltSlots, plan_delta};
 use super::{BoardChanges, BoardVersions, DeltaContext, DeltaMode, EpochNumber, encode_plain_delta};
 use crate::BoardId;
 use crate::codec::{ColumnBits, Lexicon, RetainedTable};
@@ -84,9 +84,9 @@ impl VersionStore {
 
     /// The slots that `board` has at `epoch`, which must be stored.
     pub fn build_board(&self, board: BoardId, epoch: EpochNumber) -> BoardState {
-        let (versions, mut state) = (self.get_board(board), BoardState::default());
-        for version in versions.list_current(epoch).filter(|version| !version.is_tombstone) {
-            state.push_slot(versions.get_slot(version).clone()).expect("rows are ascending by key");
+        let mut state = BoardState::default();
+        for slot in self.list_changes(board, None, epoch).slots {
+            state.push_slot(slot).expect("rows are ascending by key");
         }
         state
     }
@@ -94,7 +94,7 @@ impl VersionStore {
     /// Whether an epoch after `from` and up to `to` has changed a slot of `board`.
     pub fn has_changed(&self, board: BoardId, from: EpochNumber, to: EpochNumber) -> bool {
         let versions = self.get_board(board);
-        versions.has_version_after(from) && versions.list_current(to).any(|version| version.epoch > from)
+        versions.has_version_after(from) && versions.list_current(to).any(|(_, version)| version.epoch > from)
     }
 
     /// The number of versions and tombstones.
@@ -107,11 +107,19 @@ impl VersionStore {
         self.boards.values().map(BoardVersions::count_bytes).sum()
     }
 
+    /// The part of [`VersionStore::count_bytes`] for the versions that a later one has replaced, which expiry frees.
+    pub fn count_replaced_bytes(&self) -> u64 {
+        self.boards.values().map(BoardVersions::count_replaced_bytes).sum()
+    }
+
     /// The wrapping sum of [`compute_board_checksum`](super::compute_board_checksum) over `boards` at `epoch`.
     pub fn compute_checksum(&self, boards: &[BoardId], epoch: EpochNumber) -> u64 {
         let compute_checksum = |&board: &BoardId| {
-            let sum =
-                self.get_board(board).list_current(epoch).map(|version| u64::from(version.checksum)).sum();
+            let sum = self
+                .get_board(board)
+                .list_current(epoch)
+                .map(|(_, version)| u64::from(version.checksum))
+                .sum();
             finish_board_checksum(board, sum)
         };
         boards.iter().map(compute_checksum).fold(0, u64::wrapping_add)
@@ -150,7 +158,8 @@ impl VersionStore {
             *self.lexicon_table.lock().unwrap_or_else(PoisonError::into_inner) = Some(table);
         }
         let boards = Vec::from_iter(context.boards.iter().map(|&board| self.get_board(board)));
-        let (plan, tombstones) = plan_delta(context, &boards, (start, to));
+        let rebuilt_slots = RebuiltSlots::new(&boards, start);
+        let (plan, tombstones) = plan_delta(context, (&boards, &rebuilt_slots), (start, to));
         Ok(encode_modelled(&plan, &tombstones, models, bits)
             .unwrap_or_else(|| encode_unmodelled(&list_changes())))
     }
@@ -158,11 +167,11 @@ impl VersionStore {
     /// What the epochs after `from` and up to `to` have changed on `board`. Without `from`, that is every slot.
     fn list_changes(&self, board: BoardId, from: Option<EpochNumber>, to: EpochNumber) -> BoardChanges {
         let (versions, mut changes) = (self.get_board(board), BoardChanges::new(board));
-        for version in versions.list_current(to).filter(|version| Some(version.epoch) > from) {
-            match versions.get_slot(version) {
-                slot if !version.is_tombstone => changes.slots.push(slot.clone()),
-                slot if from.is_some() => changes.removed.push(slot.key().into()),
-                _ => {}
+        let mut buffers = Default::default();
+        for (row, version) in versions.list_current(to).filter(|(_, version)| Some(version.epoch) > from) {
+            match version.is_tombstone {
+                false => changes.slots.push(versions.build_slot(row, to, &mut buffers).into_owned()),
+                true => changes.removed.extend(from.map(|_| versions.get_latest_slot(row).key().into())),
             }
         }
         changes

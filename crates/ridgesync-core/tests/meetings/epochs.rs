@@ -373,15 +373,15 @@ fn a_start_from_a_checkpoint_gives_the_same_deltas_and_refuses_other_bytes() {
 #[test]
 fn the_oldest_epochs_expire_early_when_their_versions_exceed_the_memory_limit() {
     let mut network = create_network();
-    network.fleet.tuning.max_version_bytes = 20_000;
+    network.fleet.tuning.max_version_bytes = 5_000;
     restart_archive(&mut network, LEADER, None);
     let counts = (0..400).map(|_| {
         upload_entry(&mut network, TABLET, LEADER);
         let (replica, now) = (&network.fleet.replicas[LEADER], network.fleet.now);
         network.hubs[LEADER].seal_epoch(&replica.view(), replica.store(), now).unwrap();
-        network.hubs[LEADER].get_sealed_epochs().unwrap().get_versions().count_bytes()
+        network.hubs[LEADER].get_sealed_epochs().unwrap().get_versions().count_replaced_bytes()
     });
     let max_bytes = counts.max().unwrap();
-    assert!((15_000..25_000).contains(&max_bytes), "{max_bytes}");
+    assert!((3_750..6_250).contains(&max_bytes), "{max_bytes}");
     assert!(get_sealed(&network, LEADER).get_first().number() > 200);
 }

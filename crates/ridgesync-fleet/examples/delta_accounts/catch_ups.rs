@@ -49,7 +49,11 @@ pub fn measure_catch_ups(recording: &Recording, options: &CatchUpOptions) -> Res
     archive.lexicon =
         archive.lexicon.map(|lexicon| lexicon.truncate_parts(options.lexicon_parts.unwrap_or(usize::MAX)));
     let (count, megabytes) = (archive.store.count_versions(), archive.store.count_bytes() / 1_000_000);
-    println!("{count} versions in {megabytes} MB, appended in {:.0} ms", archive.sealing_ms);
+    let replaced = archive.store.count_replaced_bytes() / 1_000_000;
+    println!(
+        "{count} versions in {megabytes} MB, {replaced} of them replaced, appended in {:.0} ms",
+        archive.sealing_ms
+    );
     for (name, scope) in &recording.tablets {
         table.start_column(name.trim_start_matches("tablet"));
         let catch_up = CatchUp { archive: &archive, options, scope };

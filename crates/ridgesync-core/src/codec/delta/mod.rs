@@ -119,7 +119,7 @@ fn encode_sections(
 }
 
 /// Loads `slots` into the CPU's cache: first their pointers, and then their bytes.
-fn prefetch_slots(slots: &[&Slot]) {
+pub(crate) fn prefetch_slots(slots: &[&Slot]) {
     std::hint::black_box(slots.iter().map(|slot| slot.as_bytes().len()).sum::<usize>());
     prefetch_bytes(slots.iter().map(|slot| slot.as_bytes()));
 }

@@ -1,10 +1,14 @@
 //! Slots that no history of this release has, but that a store can: every member is drawn by itself.
 
+use std::ops::Range;
+
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::chain::seal_epochs;
+use super::malformed::assert_mutations_are_bounded;
 use super::round_trips::assert_compact_round_trip;
 use crate::codec::tests::history::get_case_count;
 use crate::items::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
@@ -12,7 +16,7 @@ use crate::items::{
     Address, Birth, BoardMap, Counter, ItemIdGenerator, Location, MoveState, Register, SEALED_PREFIX, Slot,
     SlotData, StampedField, Tallies, ValueRef,
 };
-use crate::versions::{DeltaContext, DeltaFormat, DeltaMode, MAX_DELTA_LENGTH, decode_delta};
+use crate::versions::{DeltaContext, DeltaFormat, DeltaMode, MAX_DELTA_LENGTH, VersionStore, decode_delta};
 use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Stamp, WriterId};
 
 const SCOPE: [BoardId; 3] = [BoardId(0), BoardId(77), BoardId(u64::MAX)];
@@ -194,7 +198,7 @@ impl SlotGenerator {
     }
 }
 
-fn put_slot(boards: &mut BoardMap, board: BoardId, slot: Slot) {
+pub fn put_slot(boards: &mut BoardMap, board: BoardId, slot: Slot) {
     boards.entry(board).or_default().overwrite_slot(slot);
 }
 
@@ -207,7 +211,7 @@ fn measure_join(slots: impl Iterator<Item = Slot>) -> usize {
     assert_compact_round_trip(&seal_epochs([&boards]), &context, (0, 0), [&boards; 2]).0
 }
 
-fn create_task(id: &str, value: Option<&str>) -> Slot {
+pub fn create_task(id: &str, value: Option<&str>) -> Slot {
     let (birth, stamp) = (Birth::Task { board: SCOPE[1], generation: 0 }, Stamp::from_seconds(NOW_S));
     let mut data = SlotData { id: id.as_bytes(), birth, ..SlotData::default() };
     data.content.created = stamp;
@@ -218,9 +222,9 @@ fn create_task(id: &str, value: Option<&str>) -> Slot {
     data.to_slot(SCOPE[1], &mut Vec::new())
 }
 
-#[test]
-fn arbitrary_slots_round_trip_in_every_mode() {
-    for seed in 0..get_case_count(100) {
+/// Calls `visit` with the store of two epochs of arbitrary slots, the context of each mode, and the boards at both epochs.
+fn visit_deltas(seeds: Range<u64>, mut visit: impl FnMut(&VersionStore, &DeltaContext<'_>, &[BoardMap; 2])) {
+    for seed in seeds {
         println!("seed {seed}");
         let (mut generator, mut epochs) = (SlotGenerator::new(seed), [BoardMap::new(), BoardMap::new()]);
         let item_count = generator.rng.random_range(0..4000 / generator.names.len().max(20));
@@ -257,9 +261,35 @@ fn arbitrary_slots_round_trip_in_every_mode() {
         for mode in super::chain::MODES {
             let format = DeltaFormat::Compact { cut: &cut, lexicon: None, compresses_paths: seed % 2 == 0 };
             let context = DeltaContext { boards: &SCOPE, mode, boards_without_base: &[], format };
-            assert_compact_round_trip(&seal_epochs(&epochs), &context, (0, 1), [&epochs[0], &epochs[1]]);
+            visit(&seal_epochs(&epochs), &context, &epochs);
         }
     }
+}
+
+#[test]
+fn arbitrary_slots_round_trip_in_every_mode() {
+    visit_deltas(0..get_case_count(100), |store, context, epochs| {
+        assert_compact_round_trip(store, context, (0, 1), epochs.each_ref());
+    });
+}
+
+#[test]
+fn changed_deltas_of_arbitrary_slots_give_an_error_or_valid_slots() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    visit_deltas(0..get_case_count(20), |store, context, epochs| {
+        let bytes = store.assemble_delta(context, 0, 1).unwrap();
+        assert_mutations_are_bounded(context, (&bytes, &epochs[0]), 20, &mut rng);
+    });
+}
+
+/// A change to the hash needs a new protocol version, unless only the generator has changed.
+#[test]
+fn the_bytes_of_arbitrary_slots_are_pinned() {
+    let mut hash = 0;
+    visit_deltas(0..16, |store, context, _| {
+        hash = xxh3_64_with_seed(&store.assemble_delta(context, 0, 1).unwrap(), hash)
+    });
+    assert_eq!(hash, 5386157711263608289);
 }
 
 #[test]

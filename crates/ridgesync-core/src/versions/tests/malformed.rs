@@ -1,5 +1,7 @@
 //! Deltas that no store would assemble.
 
+use rand_chacha::ChaCha8Rng;
+
 use super::chain::{Chain, MODES};
 use crate::codec::tests::history::get_case_count;
 use crate::codec::tests::malformed::mutate_bytes;
@@ -29,9 +31,26 @@ fn changed_bytes_give_an_error_or_the_same_slots() {
     }
 }
 
+/// Decodes `count` mutations of the compact delta `bytes`, each with a valid checksum, so that they reach the models.
+pub fn assert_mutations_are_bounded(
+    context: &DeltaContext<'_>,
+    (bytes, base): (&[u8], &BoardMap),
+    count: u64,
+    rng: &mut ChaCha8Rng,
+) {
+    const MAX_LENGTH: usize = 8 << 20;
+    for _ in 0..count {
+        let mut bytes = mutate_bytes(&bytes[..bytes.len() - 4], rng);
+        bytes.extend(compute_body_checksum(&bytes, context.get_models().unwrap()));
+        let changes = decode_delta(context, &bytes, base, MAX_LENGTH).unwrap_or_default();
+        let slots = changes.iter().flat_map(|changes| &changes.slots).map(Slot::as_bytes);
+        assert!(slots.clone().all(|bytes| Slot::from_bytes(bytes).is_ok()));
+        assert!(slots.map(<[u8]>::len).sum::<usize>() <= MAX_LENGTH);
+    }
+}
+
 #[test]
 fn changed_bytes_with_a_valid_checksum_give_an_error_or_valid_slots_within_max_length() {
-    const MAX_LENGTH: usize = 1 << 20;
     for seed in 0..get_case_count(40) {
         println!("seed {seed}");
         let mut chain = Chain::generate(seed, true);
@@ -39,14 +58,7 @@ fn changed_bytes_with_a_valid_checksum_give_an_error_or_valid_slots_within_max_l
         let base = chain.get_boards(request.from).clone();
         for context in MODES.map(|mode| request.create_context(mode, true)) {
             let bytes = chain.store.assemble_delta(&context, request.from, request.to).unwrap();
-            for _ in 0..100 {
-                let mut bytes = mutate_bytes(&bytes[..bytes.len() - 4], &mut chain.history.rng);
-                bytes.extend(compute_body_checksum(&bytes, context.get_models().unwrap()));
-                let changes = decode_delta(&context, &bytes, &base, MAX_LENGTH).unwrap_or_default();
-                let slots = changes.iter().flat_map(|changes| &changes.slots).map(Slot::as_bytes);
-                assert!(slots.clone().all(|bytes| Slot::from_bytes(bytes).is_ok()));
-                assert!(slots.map(<[u8]>::len).sum::<usize>() <= MAX_LENGTH);
-            }
+            assert_mutations_are_bounded(&context, (&bytes, &base), 100, &mut chain.history.rng);
         }
     }
 }

@@ -5,3 +5,4 @@ mod chain;
 mod malformed;
 mod round_trips;
 mod store;
+mod texts;
