@@ -1,4 +1,4 @@
-//! The versions of slots by epoch, and the deltas between two epochs. See `docs/internals/deltas-codec.md`.
+//! The versions of slots by epoch, and the deltas between two epochs. See `docs/internals/delta-codec.md`.
 //!
 //! An archive appends each epoch's changed slots to a [`VersionStore`], and assembles deltas from clones of it. The bytes of a
 //! delta are a function of its [`DeltaContext`] and of the slots at each epoch, so any archive can continue a response.

@@ -1,5 +1,5 @@
 //! Prints the bytes by column and the CPU time of epoch deltas and of state transfers, for two of a scenario's slowest tablets
-//! and four others. See `docs/internals/deltas-codec.md`.
+//! and four others. See `docs/internals/delta-codec.md`.
 
 mod archive;
 mod catch_ups;
