@@ -260,6 +260,8 @@ define_durations! {
 define_durations! {
     /// The delays and lifetimes of the replica's tasks.
     ReplicaDurations {
+        /// A tablet with many open tasks publishes their repairs after this time, or up to twice that.
+        bulk_publication_delay_s = 60, 1..=600;
         /// A response that has delivered nothing for this long counts as interrupted.
         download_timeout_ms = 30_000, 3_000..=120_000;
         /// A holder that is neither an archive nor an author of a conflict waits at least this long with its repair.

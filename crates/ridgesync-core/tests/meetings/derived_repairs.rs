@@ -268,3 +268,32 @@ fn a_holder_publishes_if_its_delegate_does_not() {
         assert_shows_edit(&network.fleet, device, repair_count);
     }
 }
+
+#[test]
+fn no_commit_pays_for_many_open_tasks_after_two_minutes() {
+    for (task_count, repair_count) in [(512, 0), (513, 513)] {
+        let mut fleet = Fleet::new(&["*", "AB", "A", "AB"]);
+        let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+        let repeat_operation = |mut operation: Value| {
+            let build_operation = |index: u64| {
+                operation["item"] = index.to_string().into();
+                operation.clone()
+            };
+            (0..task_count).map(build_operation).collect()
+        };
+        fleet.commit(MOVER, repeat_operation(json!({"op": "create", "board": source})));
+        fleet.meet_all();
+        let moved =
+            fleet.commit(MOVER, repeat_operation(json!({"op": "move", "board": source, "to": destination})));
+        let edited =
+            fleet.commit(EDITOR, repeat_operation(json!({"op": "set", "board": source, "fields": {"a": 1}})));
+        fleet.copy_entry(moved, MOVER, HOLDER);
+        fleet.copy_entry(edited, EDITOR, HOLDER);
+        let hash = fleet.hash_board(HOLDER, 'B');
+        for (elapsed_s, expected_count) in [(59, 0), (61, repair_count)] {
+            fleet.pass_time(elapsed_s);
+            assert_eq!(fleet.get_status(HOLDER).repair_count, expected_count, "task_count {task_count}");
+            assert_eq!(fleet.hash_board(HOLDER, 'B'), hash);
+        }
+    }
+}

@@ -11,6 +11,9 @@ use crate::{BoardSet, RepairDemand, Time};
 /// The deadline of an archive, a gateway or an author.
 pub const IMMEDIATE_DEADLINE_S: u64 = 0;
 
+/// The next commit publishes all open tasks, and a start derives them. That takes about 10 ms for this many.
+const MAX_OPEN_TASK_COUNT: usize = 512;
+
 /// Publishes the derived repairs that any of `demands` selects. Returns whether there were any.
 pub fn publish_on_demand(
     staging: &mut Staging<impl Store>,
@@ -30,25 +33,40 @@ pub fn publish_on_demand(
 
 /// Call it while no download is open. Publishes the repairs whose demand has waited for that. Returns whether there were any.
 ///
-/// A gateway publishes all, since its tablets would each do so with their next commit. So does a tablet that has had open tasks for
-/// a holder's whole delay, since its slots can differ from those of every other holder.
+/// A gateway publishes all, since its tablets would each do so with their next commit. So does a tablet at its deadline.
 pub fn publish_due_repairs(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
     now: Time,
 ) -> Result<bool, StoreError> {
+    schedule_publication(staging, now)?;
     let (state, mut demands) = (&staging.state, staging.downloads.take_repair_demands());
-    let (deadline_s, is_open) =
-        (state.repairs().publication_deadline_s(), !state.repairs().open_tasks().is_empty());
     let has_passed =
         |deadline_s| has_deadline_passed(deadline_s, None, &state.settings().tuning.replica, now.wall_s);
-    if state.role().is_gateway() || deadline_s.is_some_and(has_passed) {
+    if state.role().is_gateway() || state.repairs().publication_deadline_s().is_some_and(has_passed) {
         demands.push(RepairDemand::default());
-    } else if is_open && deadline_s.is_none() {
-        let deadline_s = draw_deadline_s(staging, now);
-        staging.record(RepairEvent::PublicationScheduled(deadline_s))?;
     }
     publish_on_demand(staging, repair, &demands)
+}
+
+/// Gives a tablet's open tasks a holder's delay, since its slots can differ from those of every other holder. Above
+/// `MAX_OPEN_TASK_COUNT` the delay is short, and random so that the first entry reaches the connected holders within theirs.
+fn schedule_publication(staging: &mut Staging<impl Store>, now: Time) -> Result<(), StoreError> {
+    let (repairs, delay_s) =
+        (staging.state.repairs(), staging.state.settings().tuning.replica.bulk_publication_delay_s);
+    let (task_count, deadline_s) = (repairs.open_tasks().len(), repairs.publication_deadline_s());
+    let earliest_s = now.wall_s.saturating_add(delay_s);
+    let deadline_s = match deadline_s {
+        _ if task_count == 0 || staging.state.role().is_gateway() => return Ok(()),
+        _ if task_count > MAX_OPEN_TASK_COUNT
+            && deadline_s.is_none_or(|time_s| time_s > earliest_s.saturating_add(delay_s)) =>
+        {
+            earliest_s.saturating_add(staging.author.draw_random() % delay_s)
+        }
+        None => draw_deadline_s(staging, now),
+        Some(_) => return Ok(()),
+    };
+    staging.record(RepairEvent::PublicationScheduled(deadline_s))
 }
 
 /// The deadline of a holder that is no author.
