@@ -39,6 +39,11 @@ pub struct OpenTask {
     /// The values that a losing move has taken to unstored boards while the task was open, as an encoded slot for each of those
     /// boards. Such a slot has no location key, so it decides no verdict.
     retained_slots: Vec<(BoardId, Vec<u8>)>,
+    /// Whether clients have seen the join of the slots, and not only minimum versions.
+    is_joined: bool,
+    /// The board of the winning key, if that is not stored although the task `is_joined` and a stored slot has a copy of it. Minimum
+    /// versions would bring that copy back as a pending task.
+    unstored_winner: Option<BoardId>,
 }
 
 /// Slots of one task, each with its board.
@@ -76,12 +81,20 @@ impl OpenTask {
             let stored = task.boards.iter().filter_map(|board| earlier.get(board)?.get_slot_by_key(key));
             retain_departed_values(&scope, boards, stored.chain(retained.iter().map(|(_, slot)| slot)))
         });
-        Self { boards: joined_boards, retained_slots }
+        let is_joined = former.is_some_and(|(task, _)| task.is_joined) || needs_join(&scope);
+        let winning_board = scope.find_winner().and_then(|winner| winner.board);
+        let unstored_winner =
+            winning_board.filter(|board| is_joined && !boards.contains_key(board) && has_copy(&scope));
+        Self { boards: joined_boards, retained_slots, is_joined, unstored_winner }
     }
 
     /// The boards that a device must store to derive the same repair.
     pub fn list_boards(&self) -> impl Iterator<Item = BoardId> {
-        self.boards.iter().copied().chain(self.retained_slots.iter().map(|(board, _)| *board))
+        self.boards
+            .iter()
+            .copied()
+            .chain(self.retained_slots.iter().map(|(board, _)| *board))
+            .chain(self.unstored_winner)
     }
 
     /// The next entry's operations on the task `key`, unless its slots on `boards` are consistent.
@@ -134,7 +147,7 @@ impl OpenTask {
         let known_slots = slots.iter().map(|(board, slot)| (*board, slot));
         let scope = RepairScope::with_known_slots(boards, self.list_boards(), key, known_slots);
         let mut repair = TaskRepair::new(key, 1);
-        if scope.is_inconsistent() || scope.slots().iter().any(|(board, slot)| slot.needs_verdict(*board)) {
+        if needs_join(&scope) || (self.unstored_winner.is_some() && has_copy(&scope)) {
             let operations = scope.build_operations(scope.find_winner()?, MAX_UNIFORM_LENGTH);
             for (board, operation) in operations {
                 repair.push_operation(board, |bytes| operation.write(bytes));
@@ -152,6 +165,15 @@ impl OpenTask {
     fn read_retained_slots(&self) -> TaskSlots {
         self.retained_slots.iter().map(|(board, bytes)| (*board, Slot::from_saved_bytes(bytes))).collect()
     }
+}
+
+fn needs_join(scope: &RepairScope<'_>) -> bool {
+    scope.is_inconsistent() || scope.slots().iter().any(|(board, slot)| slot.needs_verdict(*board))
+}
+
+/// Whether a board of `scope` lists the task, as an item or as pending.
+fn has_copy(scope: &RepairScope<'_>) -> bool {
+    scope.slots().iter().any(|(board, slot)| slot.is_located(*board))
 }
 
 /// The encoded slots with the values of `former_slots` that the task of `scope` lacks on its winning board, and whose last

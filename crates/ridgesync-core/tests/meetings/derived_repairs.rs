@@ -3,7 +3,7 @@
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
-    Delivery, DeviceId, Dot, Download, MemoryStore, RepairDemand, Replica, ReplicaConfig, View,
+    Delivery, DeviceId, DiskSpace, Dot, Download, MemoryStore, RepairDemand, Replica, ReplicaConfig, View,
 };
 use serde_json::{Value, json};
 
@@ -295,5 +295,43 @@ fn no_commit_pays_for_many_open_tasks_after_two_minutes() {
             assert_eq!(fleet.get_status(HOLDER).repair_count, expected_count, "task_count {task_count}");
             assert_eq!(fleet.hash_board(HOLDER, 'B'), hash);
         }
+    }
+}
+
+#[test]
+fn a_losing_copy_stays_away_after_the_task_has_left_for_an_unstored_board() {
+    let mut fleet = Fleet::new(&["*", "ABZ", "AC", "ABC", "ABC"]);
+    let [source, winning, losing, unstored] = ['A', 'B', 'C', 'Z'].map(|name| fleet.boards[&name]);
+    fleet.commit(MOVER, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.meet_all();
+    for (author, board, to) in
+        [(EDITOR, source, losing), (MOVER, source, winning), (MOVER, winning, unstored)]
+    {
+        fleet.now.wall_s += 10;
+        let moved = fleet.commit(author, json!([{"op": "move", "board": board, "item": "task", "to": to}]));
+        fleet.copy_entry(moved, author, HOLDER);
+    }
+    fleet.restart(HOLDER);
+    let has_copy = |fleet: &Fleet, device: usize| {
+        fleet.replicas[device].view().boards()[&losing].get_slot(b"task").is_some()
+    };
+    assert_eq!((has_copy(&fleet, HOLDER), fleet.get_status(HOLDER).repair_count), (false, 0));
+    fleet.run_meeting(MATE, HOLDER, false);
+    assert_eq!([HOLDER, MATE].map(|device| has_copy(&fleet, device)), [false; 2]);
+}
+
+#[test]
+fn a_deadline_publishes_nothing_on_a_full_disk() {
+    let mut fleet = create_open_task();
+    for (available_bytes, repair_count) in [(0, 0), (1 << 30, 1)] {
+        let space = DiskSpace { used_bytes: 1 << 20, available_bytes, total_bytes: 1 << 31 };
+        fleet.replicas[HOLDER].set_disk_space(space);
+        // Each meeting with the archive restarts the delay of the due slot.
+        for _ in 0..2 {
+            fleet.now.wall_s += 40 * 3_600;
+            let meeting = Delivery::Met { peer: DeviceId(ARCHIVE as u32), is_archive: true };
+            apply_deliveries(&mut fleet.replicas[HOLDER], vec![meeting], fleet.now).unwrap();
+        }
+        assert_shows_edit(&fleet, HOLDER, repair_count);
     }
 }

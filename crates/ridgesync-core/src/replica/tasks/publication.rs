@@ -14,6 +14,9 @@ pub const IMMEDIATE_DEADLINE_S: u64 = 0;
 /// The next commit publishes all open tasks, and a start derives them. That takes about 10 ms for this many.
 const MAX_OPEN_TASK_COUNT: usize = 512;
 
+/// About twice the bytes of a typical repair of one task.
+const ESTIMATED_REPAIR_LENGTH: u64 = 1 << 10;
+
 /// Publishes the derived repairs that any of `demands` selects. Returns whether there were any.
 pub fn publish_on_demand(
     staging: &mut Staging<impl Store>,
@@ -43,7 +46,10 @@ pub fn publish_due_repairs(
     let (state, mut demands) = (&staging.state, staging.downloads.take_repair_demands());
     let has_passed =
         |deadline_s| has_deadline_passed(deadline_s, None, &state.settings().tuning.replica, now.wall_s);
-    if state.role().is_gateway() || state.repairs().publication_deadline_s().is_some_and(has_passed) {
+    let is_due =
+        state.role().is_gateway() || state.repairs().publication_deadline_s().is_some_and(has_passed);
+    // A failure would also roll back each delivery that still fits.
+    if is_due && state.has_disk_room(state.repairs().open_tasks().len() as u64 * ESTIMATED_REPAIR_LENGTH) {
         demands.push(RepairDemand::default());
     }
     publish_on_demand(staging, repair, &demands)
