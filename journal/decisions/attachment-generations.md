@@ -22,6 +22,9 @@ A tablet whose budget is full refuses new attachments until then. The next step 
 **Wrong guesses.**
 - Letting relays carry the request for each new reference. A reference always precedes its bytes, so every relay would have fetched every photo. Only meetings state it for the first ten minutes.
 - A copy that a generation had voided skipped the renewal id of the same bundle, so a repeated import of that bundle unarchived it again. `files_never_return_attachment_to_archive` found that.
+- Sparing an upgraded tablet the check unless its first generations came from an archive. If they came from a relay, its copies were never checked. Now each upgraded tablet has them confirmed once.
+- Exchanging no generations in a session that skips attachments. The tablet refilled a restored archive's log, and then evicted the last copy.
+- Withholding a file because no shown board refers to it. Its author had left a board that did. An independent tester found these three.
 
 **Withheld files.** Sending only referenced attachments would break programs that add a file and commit later, and a tablet does not show the boards that it has left. So a tablet withholds a file only on the evidence of its
 own refused or removing transaction, or if it was staged. It deletes nothing, and any request releases the file.
@@ -30,6 +33,7 @@ own refused or removing transaction, or if it was staged. It deletes nothing, an
 - An archive without the grant neither counts nor requests the references of a restricted board. So it misses a restored snapshot that the lineage does not reveal, and another device's concurrent copy of a withheld file's reference on a board that
   its author does not show. A member's read still fetches the file.
 - A request that relays carry for an archive does not pin the holder's copy. Such requests are often outdated, and would unarchive it.
+- Archives that never meet exchange only the attachments that one of them requests, so not those of a board that it cannot read.
 - No background task reads an archive's files. A backup does, and tells the node what it could not verify.
 - The scan for references was not timed on an archive with 2 million items.
 - `tests/mutants` runs only the core's tests, and the store of attachments is in the node. So these rules have regression cases and no mutants.

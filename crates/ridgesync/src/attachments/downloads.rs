@@ -39,8 +39,8 @@ impl AttachmentStore for Attachments {
         self.generations.lock().list_saved()
     }
 
-    fn merge_generations(&self, generations: &[ArchiveGeneration], is_from_archive: bool) {
-        self.learn_generations(generations, is_from_archive);
+    fn merge_generations(&self, generations: &[ArchiveGeneration]) {
+        self.learn_generations(generations);
     }
 
     fn is_withheld(&self, id: AttachmentId) -> bool {

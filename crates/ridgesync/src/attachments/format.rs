@@ -28,6 +28,9 @@ pub(super) const HEADER_LENGTH: u64 = 17;
 /// The low bits of an addition's id, which tell the additions of one second apart.
 const RANDOM_BIT_COUNT: u32 = 30;
 
+/// The header has two bits for [`Flags::reference_count`].
+pub(super) const MAX_REFERENCE_COUNT: u8 = 3;
+
 /// What a device knows of an attachment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Flags {
@@ -43,6 +46,8 @@ pub(super) struct Flags {
     pub is_retained: bool,
     /// It was added here, has not left, and no field refers to it. It travels only once one does, or a peer requests it.
     pub is_withheld: bool,
+    /// The references that this device has written and not removed before it left, on any board. It stays at [`MAX_REFERENCE_COUNT`].
+    pub reference_count: u8,
 }
 
 /// The first chunk of a complete attachment that cannot be used.
@@ -109,6 +114,7 @@ pub(super) fn read_header(mut file: &File) -> Option<(u32, Flags)> {
         is_archived: has_bit(3),
         is_retained: has_bit(4),
         is_withheld: has_bit(5),
+        reference_count: header[4] >> 6,
     };
     (encode_header(length, flags) == header && is_valid_length(length)).then_some((length, flags))
 }
@@ -276,13 +282,22 @@ impl Read for AttachmentReader {
 
 fn encode_header(
     length: u32,
-    Flags { is_own, is_used, is_forwarded, addition_id, is_archived, is_retained, is_withheld }: Flags,
+    Flags {
+        is_own,
+        is_used,
+        is_forwarded,
+        addition_id,
+        is_archived,
+        is_retained,
+        is_withheld,
+        reference_count,
+    }: Flags,
 ) -> Vec<u8> {
     let mut header = length.to_le_bytes().to_vec();
     header.push(
         [is_withheld, is_retained, is_archived, is_forwarded, is_used, is_own]
             .into_iter()
-            .fold(0, |bits, flag| bits << 1 | u8::from(flag)),
+            .fold(reference_count, |bits, flag| bits << 1 | u8::from(flag)),
     );
     header.extend(addition_id.to_le_bytes());
     header.extend(crc32fast::hash(&header).to_le_bytes());

@@ -114,14 +114,14 @@ impl Generations {
 
 impl Attachments {
     /// See [`AttachmentStore::merge_generations`](ridgesync_core::AttachmentStore::merge_generations).
-    pub(super) fn learn_generations(&self, stated: &[ArchiveGeneration], is_from_archive: bool) {
+    pub(super) fn learn_generations(&self, stated: &[ArchiveGeneration]) {
         let mut generations = self.generations.lock();
         let is_first = generations.record.by_archive.is_empty();
         let Some(generation) = generations.merge(stated, self.device, self.clock.now().wall_s) else {
             return;
         };
-        // The first generations prove no loss, so only a meeting that confirms the copies at once checks those of release 0.7.
-        if !self.is_archive && (!is_first || is_from_archive) {
+        // The first generations prove no loss, but nothing dates an earlier confirmation, such as one of release 0.7.
+        if !self.is_archive {
             let mut index = self.index.lock();
             let is_affected = |id: &AttachmentId| {
                 !is_first || index.get_entry(*id).is_some_and(|entry| entry.flags.is_archived)

@@ -1,12 +1,13 @@
 //! Follows the references that the boards show. An archive requests those that it lacks, and a tablet withholds an attachment
 //! that has lost its reference before it left.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use ridgesync_core::items::{BlobReference, BoardMap, Operation, Slot, Value};
+use ridgesync_core::items::{BlobReference, BoardMap, Operation, Slot, Value, ValueRef};
 use ridgesync_core::{AttachmentId, View};
 
-use super::format::compute_id;
+use super::format::{MAX_REFERENCE_COUNT, compute_id};
 use super::index::{Entry, Index};
 use super::store::Attachments;
 
@@ -22,36 +23,41 @@ pub(super) struct References {
     pub sample: BlobReference,
 }
 
-/// The references that one transaction writes, and those of the items that it changes.
+/// The references that one transaction writes, and those that it overwrites or deletes.
 #[derive(Default)]
 pub(crate) struct TouchedReferences {
     written: Vec<AttachmentId>,
-    earlier: Vec<AttachmentId>,
+    removed: Vec<AttachmentId>,
 }
 
 impl TouchedReferences {
     /// `view` precedes `operations`.
     pub(crate) fn new(operations: &[Operation], view: &View) -> Self {
-        let mut touched = Self::default();
+        let (mut touched, mut removed_fields) = (Self::default(), BTreeSet::new());
         for operation in operations {
-            let (values, can_remove): (Vec<&Value>, _) = match operation {
-                Operation::Create { fields, .. } => (fields.values().collect(), false),
-                Operation::Set { fields, .. } => (fields.values().flatten().collect(), true),
-                Operation::Delete { .. } => (Vec::new(), true),
-                _ => continue,
+            let values: Vec<&Value> = match operation {
+                Operation::Create { fields, .. } => fields.values().collect(),
+                Operation::Set { fields, .. } => fields.values().flatten().collect(),
+                _ => Vec::new(),
             };
-            let references = values.into_iter().filter_map(|value| BlobReference::from_value(value.as_ref()));
-            touched.written.extend(references.map(|reference| compute_id(reference.hash())));
+            touched.written.extend(values.into_iter().filter_map(|value| find_id(value.as_ref())));
+            let is_removed = |name: &[u8]| match operation {
+                Operation::Set { fields, .. } => {
+                    str::from_utf8(name).is_ok_and(|name| fields.contains_key(name))
+                }
+                _ => matches!(operation, Operation::Delete { .. }),
+            };
             let (board, item) = operation.target();
-            if let Some(slot) = view
-                .boards()
-                .get(&board)
-                .filter(|_| can_remove)
-                .and_then(|slots| slots.get_slot(item.as_bytes()))
+            let slot = view.boards().get(&board).and_then(|slots| slots.get_slot(item.as_bytes()));
+            for field in
+                slot.filter(|slot| slot.is_located()).into_iter().flat_map(|slot| slot.parse().content.fields)
             {
-                touched
-                    .earlier
-                    .extend(list_references(slot).iter().map(|reference| compute_id(reference.hash())));
+                if let Some(id) = find_id(field.value)
+                    && is_removed(field.name)
+                    && removed_fields.insert((board, item, field.name))
+                {
+                    touched.removed.push(id);
+                }
             }
         }
         touched
@@ -81,27 +87,36 @@ impl Attachments {
     /// Sends the attachments that a transaction has written, and withholds those that it has removed or failed to write.
     pub(crate) fn record_transaction(
         &self,
-        TouchedReferences { written, earlier }: TouchedReferences,
+        TouchedReferences { written, removed }: TouchedReferences,
         is_committed: bool,
     ) {
-        if written.is_empty() && earlier.is_empty() {
+        if written.is_empty() && removed.is_empty() {
             return;
         }
         let mut index = self.index.lock();
-        let mut candidates = if is_committed {
-            self.release_withheld(&mut index, &written);
-            Vec::from_iter(earlier.into_iter().filter(|id| !written.contains(id)))
-        } else {
-            written
+        let changes = written.iter().map(|id| (*id, 1)).chain(removed.iter().map(|id| (*id, -1)));
+        for (id, change) in changes.filter(|_| is_committed) {
+            if index.get_entry(id).is_some_and(Entry::is_unsent) {
+                self.update_flags(&mut index, id, |flags| {
+                    // Below 0, it has references that were not counted.
+                    let count = Some(flags.reference_count).filter(|count| *count < MAX_REFERENCE_COUNT);
+                    flags.reference_count = count
+                        .and_then(|count| count.checked_add_signed(change))
+                        .unwrap_or(MAX_REFERENCE_COUNT);
+                    flags.is_withheld = false;
+                });
+            }
+        }
+        let is_unreferenced = |index: &Index, id| {
+            index.get_entry(id).is_some_and(|entry| entry.is_unsent() && entry.flags.reference_count == 0)
         };
-        candidates.retain(|id| index.get_entry(*id).is_some_and(Entry::is_unsent));
+        let mut candidates = if is_committed { removed } else { written };
+        candidates.retain(|id| is_unreferenced(&index, *id));
         drop(index);
         if !candidates.is_empty() {
             self.scan_references(|index| {
                 for id in candidates {
-                    if !index.references.contains_key(&id)
-                        && index.get_entry(id).is_some_and(Entry::is_unsent)
-                    {
+                    if !index.references.contains_key(&id) && is_unreferenced(index, id) {
                         self.update_flags(index, id, |flags| flags.is_withheld = true);
                     }
                 }
@@ -181,6 +196,10 @@ fn compare_references(earlier: &BoardMap, later: &BoardMap) -> (ReferenceList, R
 }
 
 type ReferenceList = Vec<(AttachmentId, BlobReference)>;
+
+fn find_id(value: ValueRef<'_>) -> Option<AttachmentId> {
+    BlobReference::from_value(value).map(|reference| compute_id(reference.hash()))
+}
 
 /// Those of a shown or a pending item.
 fn list_references(slot: &Slot) -> Vec<BlobReference> {

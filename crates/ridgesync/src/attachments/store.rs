@@ -250,6 +250,7 @@ impl Attachments {
         if let Some(known) = known_flags {
             self.update_flags(&mut index, id, |flags| {
                 flags.is_forwarded = known.is_forwarded || !known.is_own;
+                flags.reference_count = known.reference_count;
                 if !self.is_archive {
                     flags.merge_archival(known.addition_id, known.is_archived);
                 }

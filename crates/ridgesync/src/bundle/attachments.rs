@@ -152,7 +152,7 @@ impl PendingAttachments {
         signer: &DeviceInfo,
     ) -> (u64, u64, bool, Vec<String>) {
         let Self { manifest, spools, taken_count } = self;
-        store.merge_generations(&manifest.generations, false);
+        store.merge_generations(&manifest.generations);
         let (is_own_file, mut stored_ids) = (signer.device == device, Vec::new());
         for mut spool in spools {
             let id = spool.id;

@@ -199,16 +199,12 @@ impl Engine {
 
     fn take_session(&mut self, context: &Context<'_>) -> Box<Session> {
         let create_session = || {
-            let session = Session::new(self.config, &self.host.hub, context)
+            Session::new(self.config, &self.host.hub, context)
                 .with_codec(self.host.codec.clone())
                 .with_device_name(&self.host.device_name)
                 .with_grant_hash(crate::restricted::compute_grant_hash)
-                .with_device_names(self.host.clone());
-            if self.has_attachments {
-                session.with_attachments(self.host.attachments.clone())
-            } else {
-                session
-            }
+                .with_device_names(self.host.clone())
+                .with_attachments(self.host.attachments.clone(), self.has_attachments)
         };
         self.session.take().unwrap_or_else(|| Box::new(create_session()))
     }

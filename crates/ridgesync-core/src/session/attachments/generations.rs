@@ -22,7 +22,7 @@ impl GenerationExchange {
         store: &dyn AttachmentStore,
         inputs: &Inputs<'_>,
     ) {
-        store.merge_generations(&generations, inputs.config.is_peer_archive);
+        store.merge_generations(&generations);
         // An archive whose clock has gone back raises its generation when it gets this side's message, and sends that.
         let known = store.list_generations();
         self.is_answered |=
@@ -42,6 +42,10 @@ impl GenerationExchange {
             self.shared.clone_from(&generations);
             send_message(AttachmentMessage::Generations(generations), channel);
         }
+    }
+
+    pub fn count_archives(&self) -> usize {
+        self.shared.len()
     }
 
     /// Whether this side is a tablet that has yet to learn whether its confirmations still hold.

@@ -65,10 +65,13 @@ pub(super) struct AttachmentExchange {
     receiver: Receiver,
     /// The peer's statements that this side waits for, since they answer its first ones.
     awaited_count: u32,
+    /// If false, this side only learns what the archives may lack, and settles the peer's statements unread.
+    transfers_attachments: bool,
+    unread_count: u32,
 }
 
 impl AttachmentExchange {
-    pub fn new(store: Arc<dyn AttachmentStore>, session_id: u64) -> Self {
+    pub fn new(store: Arc<dyn AttachmentStore>, session_id: u64, transfers_attachments: bool) -> Self {
         Self {
             store,
             generations: GenerationExchange::default(),
@@ -76,6 +79,8 @@ impl AttachmentExchange {
             sender: Sender::default(),
             receiver: Receiver::new(session_id),
             awaited_count: 0,
+            transfers_attachments,
+            unread_count: 0,
         }
     }
 
@@ -87,6 +92,10 @@ impl AttachmentExchange {
     ) {
         let store = &*self.store;
         match message {
+            AttachmentMessage::Statement { ref requests, .. } if !self.transfers_attachments => {
+                store.record_demand(requests, inputs.config.is_peer_archive);
+                settle_unread(&message, &mut self.unread_count, channel);
+            }
             AttachmentMessage::Statement { offers, requests } => {
                 self.sender.receive_requests(requests, store, inputs);
                 self.receiver.receive_offers(offers, store);
@@ -128,7 +137,10 @@ impl AttachmentExchange {
         let store = &*self.store;
         self.generations.poll_transmit(store, channel);
         self.is_blocked = self.generations.is_waiting(inputs);
-        let Some(inventory) = peer.inventory.as_ref().filter(|_| allowance.is_current && !self.is_blocked)
+        let Some(inventory) = peer
+            .inventory
+            .as_ref()
+            .filter(|_| allowance.is_current && !self.is_blocked && self.transfers_attachments)
         else {
             return;
         };
@@ -145,9 +157,13 @@ impl AttachmentExchange {
             _ => OfferScope::Own,
         };
         let is_on_path = is_local || !is_nearer(peer_count, own_count);
+        // The request may be this archive's own and outdated, so only a link that can afford the download passes it to one.
+        let connects_archives =
+            (is_local || inputs.config.is_courier) && !is_archive && self.generations.count_archives() > 1;
         let request_scope = match inputs.is_relaying() {
             false => RequestScope::None,
             true if (is_on_path || is_archive) && !is_peer_archive => RequestScope::All,
+            true if is_peer_archive && connects_archives => RequestScope::All,
             true => RequestScope::OfTablets,
         };
         let carried = CarriedRequests { scope: request_scope, is_delegated: allowance.is_relay_delegated };
@@ -170,7 +186,8 @@ impl AttachmentExchange {
 
     /// Whether the peer may still send an attachment that this device's users have requested.
     pub fn awaits_own_requests(&self) -> bool {
-        !(self.sender.has_stated_all() && self.is_settled())
+        self.transfers_attachments
+            && !(self.sender.has_stated_all() && self.is_settled())
             && self.store.list_requests().iter().any(|request| request.hop_count == 0)
     }
 

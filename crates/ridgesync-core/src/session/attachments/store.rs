@@ -53,7 +53,7 @@ pub trait AttachmentStore: Send + Sync {
     fn list_generations(&self) -> Vec<ArchiveGeneration>;
 
     /// If one of `generations` is new, a tablet keeps and offers each copy until that is confirmed again.
-    fn merge_generations(&self, generations: &[ArchiveGeneration], is_from_archive: bool);
+    fn merge_generations(&self, generations: &[ArchiveGeneration]);
 
     /// Whether `id` is kept from peers that do not request it, since no field refers to it.
     fn is_withheld(&self, id: AttachmentId) -> bool;
