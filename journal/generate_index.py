@@ -62,7 +62,7 @@ def format_index() -> str:
     return TEMPLATE.format(
         decisions="\n".join(map(format_decision_row, sorted(JOURNAL_DIRECTORY.glob("decisions/*.md")))),
         bugs="\n".join(map(format_area_row, sorted(JOURNAL_DIRECTORY.glob("bugs/*.md")))),
-        single_bugs="\n".join(map(format_bug_item, sorted(JOURNAL_DIRECTORY.glob("bugs/0.7/*.md")))),
+        single_bugs="\n".join(map(format_bug_item, sorted(JOURNAL_DIRECTORY.glob("bugs/0.*/*.md")))),
     )
 
 

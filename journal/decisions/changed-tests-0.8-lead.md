@@ -11,3 +11,4 @@
 | `model::board_mirrors::rebuild_tablet` | A slot that shares its id with a due task is compared without its suffix | Seed 164 of the clock model: the recovery's repair moved the due task `b` away, so its namesake `b~6c453a72` became `b`. The old filter then dropped that slot on one side only. All its other bytes are still compared. |
 | `damaged_tablet_answers_like_twin` | Seeds 0 to 2 run again, beside 10 and 11 | They had been dropped without a reason. |
 | The audit's check of the logs | A report of a damaged store is allowed only from an injected damage until 10 s after the next rebuild | It had been allowed for the node's whole run. |
+| `foreign_reply_discards_gateway_board`, `a_bundle_replaces_the_damaged_copy_of_an_archive_that_it_adds_again` | Each device exports to a path of its own | An export no longer replaces another device's bundle. Triggers and assertions are unchanged. |

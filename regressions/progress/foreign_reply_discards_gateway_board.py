@@ -20,12 +20,13 @@ visitor, tablet = add_holder(fleet, "visitor", archive, shared_board), add_holde
 for _ in range(3):
     sync_through(gateway, visitor, tablet, round_count=1)
     complete_meeting(gateway, archive, metered=True)
-camp_path, reply_path = fleet.directory + "/camp.bundle", fleet.directory + "/reply.bundle"
+reply_path = fleet.directory + "/reply.bundle"
 
 
 def write_reply(node, changed_board):
     dispatcher.commit_operations(build_draw(changed_board, 1))
     complete_meeting(dispatcher, archive)
+    camp_path = node.directory + ".bundle"
     run_cli(node, "bundle", "export", camp_path).check_returncode()
     run_cli(archive, "bundle", "import", camp_path, "--reply", reply_path).check_returncode()
 

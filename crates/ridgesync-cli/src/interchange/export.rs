@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 use super::csv::write_csv;
 use super::import_file::{CLOSED_SUFFIX, GROUP_SEPARATOR, OVERSIZED_SUFFIX, create_sealed_item};
 use super::jsonl::write_jsonl;
+use super::protected_files::check_replaceable;
 use super::{Format, Row};
 use crate::directory::Directory;
 use crate::output::{Output, format_count, print_warning, write_stdout};
@@ -236,6 +237,7 @@ fn write_file(snapshot: &Snapshot, format: Format, path: &Path) -> io::Result<()
         Ok(metadata) if is_descriptor || !metadata.is_file() => {
             return write(&mut std::fs::File::create(path)?);
         }
+        Ok(metadata) if metadata.len() > 0 => check_replaceable(path)?,
         Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
         _ => {}
     }

@@ -7,6 +7,7 @@ pub mod export;
 pub mod import;
 mod import_file;
 mod jsonl;
+mod protected_files;
 mod request_ids;
 mod restriction;
 mod suffixed_ids;
