@@ -245,10 +245,13 @@ fn warn_about_other_names(file: &mut ImportFile, directory: &Directory) {
         let Some((name, current_name)) = name.as_ref().zip(current_name) else { continue };
         let is_other_spelling = || id.is_some_and(|id| directory.find_boards(name).contains(&id));
         if name != current_name && !is_other_spelling() {
-            let warning = format!(
-                "the row's board_id selects the board {:?}. To select a board by this name, clear the board_id",
-                shorten_value(current_name)
-            );
+            // Without its `board_id`, the row of a restricted board would create an ordinary one.
+            let advice = match id.is_some_and(BoardId::has_restricted_marker) {
+                true => "",
+                false => ". To select a board by this name, clear the board_id",
+            };
+            let warning =
+                format!("the row's board_id selects the board {:?}{advice}", shorten_value(current_name));
             file.warnings.add(&warning, *line, name);
         }
     }

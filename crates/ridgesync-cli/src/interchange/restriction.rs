@@ -59,9 +59,16 @@ impl RestrictionOptions {
             Some((fold_text(board.name.as_ref()?, Accents::Ignore), board.access_group.as_ref()?))
         });
         let groups_by_name: HashMap<_, _> = restricted_names.collect();
+        let find_target_group = |target: Option<BoardId>| directory.get_summary(target?).access_group;
+        // A board can have been renamed since the export, and a row that a user has added has no `board_id`.
+        let names_in_file = boards.iter().zip(targets).filter_map(|(board, &target)| {
+            let group = board.access_group.clone().or_else(|| find_target_group(target))?;
+            Some((fold_text(board.name.as_ref()?, Accents::Ignore), (board.line, group)))
+        });
+        let groups_by_name_in_file: HashMap<_, _> = names_in_file.collect();
         for (board, &target) in boards.iter().zip(targets) {
             let (line, name) = (board.line, board.get_name());
-            let target_group = target.and_then(|id| directory.get_summary(id).access_group);
+            let target_group = find_target_group(target);
             if let Some(group) = &board.access_group {
                 ensure!(
                     target.is_none() || target_group.as_ref() == Some(group),
@@ -72,10 +79,13 @@ impl RestrictionOptions {
             if self.is_unrestricted || target_group.is_some() || target.is_some() && target == board.id {
                 continue;
             }
+            let folded_name = fold_text(&name, Accents::Ignore);
             let reason = if board.id.is_some_and(BoardId::has_restricted_marker) {
                 "its board_id is that of a restricted board".to_owned()
-            } else if let Some(group) = groups_by_name.get(&fold_text(&name, Accents::Ignore)) {
+            } else if let Some(group) = groups_by_name.get(&folded_name) {
                 format!("a board of access group {group:?} has that name")
+            } else if let (None, Some((line, group))) = (board.id, groups_by_name_in_file.get(&folded_name)) {
+                format!("the board of access group {group:?} on line {line} has that name")
             } else if let (None, Some(group)) = (target, &forbidden_group) {
                 format!("this device cannot read the names of the boards of {group}")
             } else {
