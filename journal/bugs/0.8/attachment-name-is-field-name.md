@@ -14,11 +14,12 @@ The node chooses N above each number that the item has had. Clients first chose 
 | `attachment-N` | Two devices overwrite each other | The most files of an item |
 | With digits of the hash, or random ones | Safe | One for each file |
 | With the device's index | A restored device overwrites its earlier file | Devices times files of an item |
-| **With 32 bits of the lineage** | Safe, unless a restore keeps the lineage | The same |
+| With 32 bits of the lineage | A snapshot that is restored with a reboot keeps the lineage, and overwrites its earlier file | The same |
+| **With 32 bits of the lineage's verified period** | Safe | The same for each boot in which a device attaches a file |
 
-**Left.** A board to which many devices attach still has a column for each.
+**Left.** A board to which many devices attach still has a column for each, and for each of their boots.
 Elements of a list end that: replace `choose_attachment_field`, `commands/attachment_field.rs` and `chooseField` by `append`. Fields of 0.7.0 keep their names, in the log for good.
 A flag such as `prefetch` fits between the size and the `/`.
 
-**Tests.** `safety/attachment_name_leaks_from_restricted_board`, `safety/concurrent_attachments_replace_each_other`, `progress/attachments_make_board_table_quadratic`,
+**Tests.** `safety/attachment_name_leaks_from_restricted_board`, `safety/concurrent_attachments_replace_each_other`, `safety/restored_snapshot_reuses_attachment_field`, `progress/attachments_make_board_table_quadratic`,
 `answers/each_attachment_adds_export_column`, and `restricted-boards.test.js`.

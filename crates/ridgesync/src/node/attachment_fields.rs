@@ -20,7 +20,7 @@ impl Node {
             .iter()
             .map(|field| field.name)
             .chain(missing_fields.iter().map(String::as_bytes));
-        let prefix = format!("attachment-{:08x}-", self.0.lineage as u32);
+        let prefix = format!("attachment-{:08x}-", self.0.verified_period as u32);
         let parse_number =
             |name: &[u8]| str::from_utf8(name).ok()?.strip_prefix(&prefix)?.parse::<u32>().ok();
         Ok(format!("{prefix}{}", u64::from(names.filter_map(parse_number).max().unwrap_or(0)) + 1))

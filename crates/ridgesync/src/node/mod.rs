@@ -78,7 +78,8 @@ struct NodeState {
     peers: Peers,
     commit_count: AtomicU64,
     item_ids: Mutex<ItemIdGenerator>,
-    lineage: u64,
+    /// It changes with each restore, and with each reboot, which can hide one.
+    verified_period: u64,
     history_index: Arc<HistoryIndex>,
     has_sealer: bool,
     query_dispatcher: Arc<query::Dispatcher>,
@@ -204,7 +205,7 @@ impl Node {
             network,
             commit_count: AtomicU64::new(0),
             item_ids,
-            lineage,
+            verified_period: lineage_evidence.verified_period,
             history_index,
             has_sealer,
             query_dispatcher,
