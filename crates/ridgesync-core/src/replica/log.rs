@@ -115,6 +115,7 @@ pub fn store_entries(staging: &mut Staging<impl Store>, mut entries: Vec<Entry>)
     learn_board_updates(staging, &entries)?;
     staging.state.extend_backlog(&entries);
     staging.state.record_stored_bytes(&new_dots, added_bytes, replaced_bytes);
+    staging.state.record_daily_volume(&entries, staging.wall_s);
     spend_allowance(staging, archived_bytes.saturating_sub(replaced_bytes))?;
     let whole: DotSet =
         entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
@@ -156,6 +157,7 @@ pub fn append_tagged_entry(
     let waiting = staging.state.find_waiting_own_dots();
     let heads = staging.state.visibility().dependencies().union(&waiting);
     let entries = [create_entry(&staging.state, (dot, stamp), tags, &heads, slices)];
+    staging.state.record_daily_volume(&entries, staging.wall_s);
     staging.store.put_entries(&entries)?;
     mirror_board_heads(staging, &entries[0])?;
     staging.record(if waiting.is_empty() {
@@ -187,6 +189,7 @@ pub fn append_entries(
         |((stamp, slices), dot)| create_entry(&staging.state, (dot, *stamp), [], &take(&mut heads), slices),
     ));
     staging.store.put_entries(&appended)?;
+    staging.state.record_daily_volume(&appended, staging.wall_s);
     mirror_board_heads(staging, &appended[0])?;
     let last = first.sequence + (appended.len() as u32 - 1);
     staging.record(VisibilityEvent::CommittedRange(DotRange { last, ..first.into() }))?;

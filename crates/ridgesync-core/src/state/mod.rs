@@ -79,7 +79,7 @@ pub(crate) use self::persistence::{
     take_value,
 };
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
-pub(crate) use self::relay::{Allowance, Demands, HistoryNeed, MAX_DEMAND_RANK, MergedDemand};
+pub(crate) use self::relay::{Allowance, Demands, HistoryNeed, MAX_DEMAND_RANK, MAX_NEAR_RANK, MergedDemand};
 pub(crate) use self::relay::{
     Blockage, BundleId, Fallback, FallbackEvent, FallbackNeed, FallbackNews, FallbackRequest,
     FallbackVersion, FallbackWait, Flow, FlowPart, MAX_FALLBACK_LENGTH, RoundStart,

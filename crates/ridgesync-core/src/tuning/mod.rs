@@ -67,8 +67,8 @@ pub struct Tuning {
     pub max_sealed_batch_count: u64,
     /// Above this much memory for the replaced versions of slots, the oldest epochs expire before the end of the retention period.
     pub max_version_bytes: u64,
-    /// The archived entries and snapshots that a tablet stores for other devices in a day, in stored bytes. That is about
-    /// twice their length on a local link. In a fleet that archives more, a tablet carries only the most urgent demands.
+    /// The archived entries and snapshots that a tablet stores for other devices in a day, in stored bytes. In a fleet
+    /// that archives less, a tablet carries everything. In a larger one it carries the most urgent demands.
     pub daily_relay_bytes: u64,
     /// Keep-alives, flow control and the measurement of a link's class.
     pub link: LinkDurations,

@@ -56,7 +56,8 @@ pub struct DemandGossip {
     completion_request: Option<(BoardSet, u64)>,
     /// On an archive, the last answer to a gateway.
     gateway_completion: Option<BoardSet>,
-    has_declined_history: bool,
+    /// The fields of the last `FleetSize`.
+    sent_fleet_size: (bool, bool),
 }
 
 impl DemandGossip {
@@ -69,7 +70,9 @@ impl DemandGossip {
     ) {
         let (state, wall_s) = (inputs.state, inputs.now.wall_s);
         let (source, demand) = match message {
-            DemandMessage::HistoryDeclined(is_declined) => return peer.declines_history = is_declined,
+            DemandMessage::FleetSize { is_large, declines_history } => {
+                return (peer.states_large_fleet, peer.declines_history) = (is_large, declines_history);
+            }
             DemandMessage::CompletionRequest { boards, is_gateway } => {
                 if state.role().is_archive() {
                     self.gateway_completion = is_gateway.then(BoardSet::default);
@@ -107,7 +110,7 @@ impl DemandGossip {
     }
 
     pub fn poll_transmit(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
-        self.decline_history(inputs, channel);
+        self.send_fleet_size(inputs, peer, channel);
         if inputs.state.role().is_archive() {
             self.renew_completion(inputs, channel);
         } else if inputs.config.is_peer_archive {
@@ -120,14 +123,17 @@ impl DemandGossip {
         }
     }
 
-    /// Only a local link carries pushes of archived entries on other boards.
-    fn decline_history(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        if channel.link.is_uplink() || !inputs.is_relaying() {
-            return;
-        }
-        let is_declined = inputs.get_allowance().is_some_and(|allowance| allowance.count_spare_bytes() == 0);
-        if std::mem::replace(&mut self.has_declined_history, is_declined) != is_declined {
-            channel.send(Message::Demand(DemandMessage::HistoryDeclined(is_declined)));
+    fn send_fleet_size(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        let is_large = peer.is_relaying()
+            && !inputs.config.is_peer_archive
+            && inputs.state.is_fleet_large(inputs.now.wall_s);
+        // Only a local link carries pushes of archived entries on other boards.
+        let declines_history = !channel.link.is_uplink()
+            && inputs.is_relaying()
+            && inputs.get_allowance(peer.states_large_fleet).is_some();
+        let fleet_size = (is_large, declines_history);
+        if std::mem::replace(&mut self.sent_fleet_size, fleet_size) != fleet_size {
+            channel.send(Message::Demand(DemandMessage::FleetSize { is_large, declines_history }));
         }
     }
 

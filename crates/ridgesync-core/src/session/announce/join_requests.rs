@@ -102,7 +102,7 @@ impl JoinRequestGossip {
             MIN_SHARE_BYTES + channel.link.acked_bytes / SHARE_DIVISOR
         };
         // In a large fleet, a request would otherwise reach every tablet, and none of the distant ones serves it.
-        let is_fleet_large = inputs.get_allowance().is_some_and(|allowance| allowance.is_fleet_large);
+        let is_fleet_large = inputs.get_allowance(false).is_some();
         let is_unsent = |(request, _): &&(JoinRequest, u64)| {
             let is_distant =
                 is_fleet_large && !request.boards.is_empty() && request.get_demand_rank() >= MAX_DEMAND_RANK;

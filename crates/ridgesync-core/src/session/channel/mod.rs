@@ -52,9 +52,11 @@ impl Inputs<'_> {
         &self.state.settings().tuning
     }
 
-    /// What limits the archived data that this side downloads for other devices. A courier has no such limit.
-    pub fn get_allowance(&self) -> Option<Allowance> {
-        self.state.get_allowance(self.now.wall_s).filter(|_| !self.config.is_courier)
+    /// What limits the archived data that this side downloads for other devices, if it finds the fleet large or its peer
+    /// `states_large_fleet`. A courier has no such limit.
+    pub fn get_allowance(&self, states_large_fleet: bool) -> Option<Allowance> {
+        let allowance = self.state.get_allowance(self.now.wall_s).filter(|_| !self.config.is_courier);
+        allowance.filter(|_| states_large_fleet || self.state.is_fleet_large(self.now.wall_s))
     }
 
     /// Whether this side downloads relay data.
@@ -91,7 +93,8 @@ pub(super) struct Peer {
     pub offered_copies: DotSet,
     pub is_unsubscribed: bool,
     pub is_relay_paused: bool,
-    /// Whether its allowance has no room for archived entries outside its demands.
+    /// Whether it finds the fleet large, and whether it therefore takes no archived entries outside its demands.
+    pub states_large_fleet: bool,
     pub declines_history: bool,
     pub is_synced: bool,
     /// Whether its stream `UPLOAD` is open.

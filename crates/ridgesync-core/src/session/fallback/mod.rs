@@ -375,7 +375,7 @@ fn prefers_prefetching(request: &FallbackRequest, state: &State) -> bool {
 fn is_left_to_nearer_relays(request: &FallbackRequest, inputs: &Inputs<'_>) -> bool {
     request.hop_count > MAX_NEAR_HOP_COUNT
         && request.lifetime_s <= MAX_LAG_S
-        && inputs.get_allowance().is_some_and(|allowance| allowance.is_fleet_large)
+        && inputs.get_allowance(false).is_some()
 }
 
 /// Whether this side states the open request of `requester` unasked. An archive only answers, and needs no request from a tablet

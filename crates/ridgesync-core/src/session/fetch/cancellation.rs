@@ -4,7 +4,7 @@
 //! response that is still needed in part is cancelled only after it has brought data.
 
 use super::receiver::OpenStream;
-use crate::session::channel::Peer;
+use crate::session::channel::{Inputs, Peer};
 use crate::session::wire::{CatchUp, Purpose, Request};
 use crate::state::State;
 use crate::{BoardSet, Delivery, DotSet};
@@ -82,6 +82,16 @@ pub fn is_obsolete(open: &OpenStream, state: &State, peer: &Peer) -> bool {
         }
         _ => false,
     }
+}
+
+/// Whether the response of `open` brings history for others that this tablet's allowance has no room for.
+pub fn exceeds_allowance(open: &OpenStream, inputs: &Inputs<'_>, peer: &Peer) -> bool {
+    inputs.get_allowance(peer.states_large_fleet).is_some_and(|allowance| match &open.request {
+        Request::CatchUp(request) => {
+            open.has_data && inputs.state.is_allowance_exhausted(allowance, &request.scope)
+        }
+        _ => true,
+    })
 }
 
 /// Those of `boards` whose snapshots this device has ceased to need since the request of `open`, or has got since.

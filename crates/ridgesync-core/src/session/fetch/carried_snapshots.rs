@@ -4,6 +4,7 @@ use super::needs::{CARRIED_SNAPSHOTS, RequestContext};
 use super::requests::request_snapshots;
 use crate::session::channel::Inputs;
 use crate::session::wire::Request;
+use crate::state::MAX_NEAR_RANK;
 use crate::{BoardSet, DotSet};
 
 /// Asks for the snapshots of the nearest open join requests that lack any, or have only outdated ones. `requested` has
@@ -12,8 +13,8 @@ pub fn request_carried_snapshots(context: &RequestContext<'_>, requested: &[Boar
     let RequestContext { inputs: Inputs { state, config, .. }, peer, round, .. } = *context;
     let snapshots = state.snapshots();
     let candidates = BoardSet::union_all(requested.iter().cloned());
-    let allowance = context.inputs.get_allowance();
-    let candidates = match allowance.is_some_and(|allowance| allowance.is_fleet_large) {
+    let allowance = context.get_allowance();
+    let candidates = match allowance.is_some() {
         true => candidates.intersection(&state.collect_near_requested_boards()),
         false => candidates,
     };
@@ -49,8 +50,8 @@ pub fn request_carried_snapshots(context: &RequestContext<'_>, requested: &[Boar
         snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
     let held_cut = held_cut.intersection(state.archived());
     let byte_limit = state.budget().count_claimable_snapshot_bytes(&boards, &context.peer.visible);
-    let byte_limit =
-        allowance.map_or(byte_limit, |allowance| allowance.count_available_bytes(1).min(byte_limit));
+    let byte_limit = allowance
+        .map_or(byte_limit, |allowance| allowance.count_available_bytes(MAX_NEAR_RANK).min(byte_limit));
     request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
 }
 

@@ -25,13 +25,13 @@ mod turns;
 
 use std::collections::BTreeMap;
 
-use self::cancellation::{find_obsolete_boards, is_obsolete};
+use self::cancellation::{exceeds_allowance, find_obsolete_boards, is_obsolete};
 pub(super) use self::crew::CrewRole;
 use self::deferral::Deferral;
 use self::final_check::FinalCheck;
 use self::history_wait::HistoryWait;
 use self::needs::{
-    ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
+    ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL,
 };
 use self::needs::{RELAY, RENAMES, REPLACEMENT, REPLACING_HISTORY, REPLACING_SNAPSHOTS, URGENT};
 use self::needs::{RequestContext, Round, SNAPSHOTS, STREAMS, UNARCHIVED, UNCONFIRMED_NAMES};
@@ -627,6 +627,7 @@ impl Fetch {
             let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.role().is_gateway();
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
+                ARCHIVED | NEIGHBORHOOD if exceeds_allowance(open, inputs, peer) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
                 NAMES | RENAMES | UNCONFIRMED_NAMES | REPLACING_SNAPSHOTS | REPLACING_HISTORY => false,
                 OFFERED_COPIES => !inputs.is_relaying(),

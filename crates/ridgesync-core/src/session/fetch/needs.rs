@@ -7,7 +7,7 @@ use crate::session::hub::LinkState;
 use crate::session::link::Link;
 pub use crate::session::streams::*;
 use crate::session::wire::Request;
-use crate::state::State;
+use crate::state::{Allowance, State};
 use crate::{BoardSet, DotSet};
 
 /// Indices of the rounds.
@@ -156,6 +156,10 @@ pub struct RequestContext<'a> {
 }
 
 impl RequestContext<'_> {
+    pub fn get_allowance(&self) -> Option<Allowance> {
+        self.inputs.get_allowance(self.peer.states_large_fleet)
+    }
+
     pub fn is_open(&self, stream: Stream) -> bool {
         self.open_streams.contains(&stream)
     }

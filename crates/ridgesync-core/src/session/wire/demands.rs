@@ -24,8 +24,12 @@ pub(in crate::session) enum DemandMessage {
     Completion {
         boards: SetRef<BoardSet>,
     },
-    /// Whether the sender's allowance has no room for archived entries outside its demands. It has at first.
-    HistoryDeclined(bool),
+    /// Whether the sender finds the fleet large, and whether it takes no archived entries outside its demands. Both are false
+    /// at first.
+    FleetSize {
+        is_large: bool,
+        declines_history: bool,
+    },
 }
 
 impl DemandMessage {
@@ -34,7 +38,7 @@ impl DemandMessage {
             Self::Demand { boards, .. }
             | Self::CompletionRequest { boards, .. }
             | Self::Completion { boards } => Some(boards),
-            Self::HistoryDeclined(_) => None,
+            Self::FleetSize { .. } => None,
         }
     }
 }

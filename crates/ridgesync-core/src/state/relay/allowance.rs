@@ -1,19 +1,22 @@
-//! Limits the archived data that a tablet stores for other devices in a day (journal/decisions/relay-demands.md).
+//! Limits the archived data that a tablet of a large fleet stores for other devices in a day (journal/decisions/relay-demands.md).
 //!
 //! It is a token bucket that fills at [`Tuning::daily_relay_bytes`](crate::Tuning::daily_relay_bytes). Entries on their way
 //! to an archive and the bundles of the fallback are never limited by it.
 
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::Entry;
 use crate::state::State;
 
 pub(crate) const DAY_S: u64 = 86_400;
 
-/// The bucket holds the bytes of this many days. One is reserved for the nearest demands, and in a large fleet two.
+/// The bucket holds the bytes of this many days. All but one are reserved for the demands up to [`MAX_NEAR_RANK`].
 const CAPACITY_DAYS: u64 = 3;
+pub(crate) const MAX_NEAR_RANK: i16 = 1;
 
-/// A demand is served whole, so it can overdraw the bucket. That delays the next one by at most this many days.
-const MAX_DEBT_DAYS: u64 = 2;
+/// The bytes of entries are averaged over this many days.
+const VOLUME_DAYS: u64 = 8;
 
 /// The stored length that estimates assume for an entry.
 pub(super) const ESTIMATED_ENTRY_BYTES: u64 = 512;
@@ -25,27 +28,32 @@ pub(crate) struct SpentAllowance {
     wall_s: u64,
 }
 
+/// The bytes of the entries that this run has stored, by the day of their stamps. Old history therefore does not count.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DailyVolume(OrdMap<u64, u64>);
+
+impl DailyVolume {
+    /// The bytes of the days up to `wall_s`, and the seconds since the first of them began, in whole days.
+    fn sum_bytes(&self, wall_s: u64) -> (u64, u64) {
+        let today = wall_s / DAY_S;
+        let days = || self.0.range(today.saturating_sub(VOLUME_DAYS - 1)..=today);
+        let day_count = days().next().map_or(1, |(first, _)| today - first + 1);
+        (days().map(|(_, byte_count)| byte_count).sum(), day_count * DAY_S)
+    }
+}
+
 /// The allowance of a tablet at one time.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
     daily_bytes: u64,
     spent_bytes: u64,
-    /// See [`State::is_fleet_large`].
-    pub is_fleet_large: bool,
 }
 
 impl Allowance {
     /// The bytes that are left for a demand of `rank`.
     pub fn count_available_bytes(&self, rank: i16) -> u64 {
-        let day_count = CAPACITY_DAYS - if rank > 1 { 1 + u64::from(self.is_fleet_large) } else { 0 };
+        let day_count = if rank <= MAX_NEAR_RANK { CAPACITY_DAYS } else { 1 };
         self.daily_bytes.saturating_mul(day_count).saturating_sub(self.spent_bytes)
-    }
-
-    /// The bytes that are left for archived entries outside the demands. A sender reads the header of each entry to select the
-    /// latest, so less than an hour's allowance counts as none.
-    pub fn count_spare_bytes(&self) -> u64 {
-        let byte_count = self.count_available_bytes(i16::MAX);
-        if self.is_fleet_large || byte_count < self.daily_bytes / 24 { 0 } else { byte_count }
     }
 
     /// Whether waiting would not make more bytes available.
@@ -55,28 +63,47 @@ impl Allowance {
 }
 
 impl State {
-    /// `None` on an archive and on a device without boards of its own, which take every demand.
+    /// What limits this device if the fleet is large. It is `None` on an archive and on a device without boards of its own.
     pub fn get_allowance(&self, wall_s: u64) -> Option<Allowance> {
-        self.has_allowance().then(|| Allowance {
-            daily_bytes: self.settings.tuning.daily_relay_bytes,
-            spent_bytes: self.count_spent_bytes(wall_s),
-            is_fleet_large: self.is_fleet_large(wall_s),
-        })
+        let daily_bytes = self.settings.tuning.daily_relay_bytes;
+        self.has_allowance().then(|| Allowance { daily_bytes, spent_bytes: self.count_spent_bytes(wall_s) })
     }
 
-    /// Whether the entries that were archived in the retention period exceed a tablet's allowance for that time.
-    fn is_fleet_large(&self, wall_s: u64) -> bool {
+    /// Whether the fleet's recent entries exceed a tablet's allowance: by the bytes of those that this device has stored, or
+    /// by the number that it knows to have been archived in the retention period. A new device knows neither, and relies on
+    /// its peers.
+    pub fn is_fleet_large(&self, wall_s: u64) -> bool {
+        let (byte_count, duration_s) = self.relay.daily_volume.sum_bytes(wall_s);
         let first = self.retention.checkpoints().get(self.count_aged_checkpoints(wall_s).saturating_sub(1));
-        let (age_s, earlier_count) = first.map_or((self.settings.retention_s, 0), |(date_s, cut)| {
-            (self.get_checkpoint_age_s(*date_s, wall_s), cut.count_dots())
-        });
-        let entry_count = self.archived().count_dots().saturating_sub(earlier_count);
-        entry_count.saturating_mul(ESTIMATED_ENTRY_BYTES) > self.count_refilled_bytes(age_s.max(DAY_S))
+        byte_count > self.count_refilled_bytes(duration_s)
+            || first.is_some_and(|(date_s, cut)| {
+                let entry_count = self.archived().count_dots().saturating_sub(cut.count_dots());
+                let age_s = self.get_checkpoint_age_s(*date_s, wall_s).max(DAY_S);
+                entry_count.saturating_mul(ESTIMATED_ENTRY_BYTES) > self.count_refilled_bytes(age_s)
+            })
     }
 
-    /// The state of the bucket after `byte_count` more bytes, unless this device has none or that is no change.
+    /// Adds the new `entries` to the volume by which [`State::is_fleet_large`] judges.
+    pub fn record_daily_volume(&mut self, entries: &[Entry], wall_s: u64) {
+        let (volume, today) = (&mut self.relay.daily_volume.0, wall_s / DAY_S);
+        let is_recent = |day: u64| day.abs_diff(today) < VOLUME_DAYS;
+        let get_day = |entry: &Entry| entry.stamp.seconds() / DAY_S;
+        for run in entries.chunk_by(|left, right| get_day(left) == get_day(right)) {
+            if is_recent(get_day(&run[0])) {
+                *volume.entry(get_day(&run[0])).or_default() +=
+                    run.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum::<u64>();
+            }
+        }
+        if volume.len() as u64 > 2 * VOLUME_DAYS {
+            *volume = volume.clone().into_iter().filter(|(day, _)| is_recent(*day)).collect();
+        }
+    }
+
+    /// The state of the bucket after `byte_count` more bytes, unless this device has none or that is no change. A small fleet
+    /// spends it too, since only a peer may know that the fleet is large.
     pub fn compute_spent_allowance(&self, byte_count: u64, wall_s: u64) -> Option<SpentAllowance> {
-        let max_bytes = self.count_refilled_bytes((CAPACITY_DAYS + MAX_DEBT_DAYS) * DAY_S);
+        // What is in flight when the bucket runs empty overdraws it.
+        let max_bytes = self.count_refilled_bytes((CAPACITY_DAYS + 1) * DAY_S);
         (self.has_allowance() && byte_count > 0).then(|| SpentAllowance {
             byte_count: self.count_spent_bytes(wall_s).saturating_add(byte_count).min(max_bytes),
             wall_s,

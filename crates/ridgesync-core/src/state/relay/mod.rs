@@ -10,8 +10,8 @@ mod selection;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::allowance::Allowance;
-use self::allowance::SpentAllowance;
+pub(crate) use self::allowance::{Allowance, MAX_NEAR_RANK};
+use self::allowance::{DailyVolume, SpentAllowance};
 pub use self::demands::{DemandSource, DeviceDemand};
 pub(crate) use self::demands::{Demands, MAX_DEMAND_RANK, MergedDemand};
 pub use self::fallback::FallbackDelivery;
@@ -52,6 +52,8 @@ pub(crate) struct Relay {
     has_counted_foreign_bytes: bool,
     fallback: Fallback,
     spent_allowance: SpentAllowance,
+    #[serde(skip)]
+    daily_volume: DailyVolume,
     /// Counts the changes, other than new whole entries and steps, after which a peer can download more.
     #[serde(skip)]
     update_count: u64,

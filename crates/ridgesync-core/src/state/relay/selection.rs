@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
-use super::allowance::{Allowance, DAY_S, ESTIMATED_ENTRY_BYTES};
+use super::allowance::{Allowance, DAY_S, ESTIMATED_ENTRY_BYTES, MAX_NEAR_RANK};
 use super::demands::{DemandSource, MAX_DEMAND_RANK};
 use super::neighborhood::JoinRequest;
 use crate::state::State;
@@ -41,15 +41,11 @@ impl State {
     /// the allowance is full.
     pub fn select_demands(&self, allowance: Allowance, offered: &DotSet) -> Vec<HistoryNeed> {
         let offered = offered.difference(self.whole()).difference(self.retention.relay_floor());
-        let candidates = self.list_candidates(allowance.is_fleet_large);
+        let candidates = self.list_candidates();
         // Each board is taken to have an equal share of the bytes.
         let board_count = self.directory.boards().len().max(1) as u64;
         let estimate_bytes = |dot_count: u64| dot_count.saturating_mul(ESTIMATED_ENTRY_BYTES) / board_count;
-        let max_dot_count = offered.count_dots().saturating_mul(board_count);
-        let has_room_for_all = !allowance.is_fleet_large
-            && estimate_bytes(max_dot_count) <= allowance.count_available_bytes(MAX_DEMAND_RANK);
-        let missing_counts =
-            if has_room_for_all { BTreeMap::new() } else { self.count_missing_dots(&candidates, &offered) };
+        let missing_counts = self.count_missing_dots(&candidates, &offered);
         let (mut selected_counts, mut dot_count) = (HashMap::<BoardId, u64>::default(), 0u64);
         let mut selected = BTreeMap::<usize, Vec<BoardSet>>::new();
         for Candidate { boards, rank, floor_index } in candidates {
@@ -63,7 +59,7 @@ impl State {
             let counts = Vec::from_iter(counts);
             let added_count: u64 = counts.iter().copied().map(count_added).sum();
             let fits = estimate_bytes(dot_count + added_count) < allowance.count_available_bytes(rank);
-            if fits || (dot_count == 0 && rank <= 1 && allowance.is_full()) {
+            if fits || (dot_count == 0 && rank <= MAX_NEAR_RANK && allowance.is_full()) {
                 dot_count += added_count;
                 for (board, count) in counts {
                     let selected_count = selected_counts.entry(board).or_default();
@@ -84,16 +80,27 @@ impl State {
     /// The boards of the join requests whose snapshots a tablet carries in a large fleet.
     pub fn collect_near_requested_boards(&self) -> BoardSet {
         let neighborhood = self.relay.neighborhood();
-        neighborhood
-            .collect_boards(|request| (request.get_demand_rank() <= 1).then_some(&request.snapshot_boards))
+        neighborhood.collect_boards(|request| {
+            (request.get_demand_rank() <= MAX_NEAR_RANK).then_some(&request.snapshot_boards)
+        })
     }
 
-    /// The demands and the join requests, ascending by rank. In a small fleet each takes all history.
-    fn list_candidates(&self, is_fleet_large: bool) -> Vec<Candidate> {
+    /// Whether a response on `scope` has used up `allowance`. The estimate can be far too low for large entries or a busy board.
+    pub fn is_allowance_exhausted(&self, allowance: Allowance, scope: &BoardSet) -> bool {
+        let is_near = |candidate: &Candidate| {
+            candidate.rank <= MAX_NEAR_RANK && !candidate.boards.intersection(scope).is_subset(self.active())
+        };
+        allowance.count_available_bytes(MAX_NEAR_RANK) == 0
+            || (allowance.count_available_bytes(MAX_DEMAND_RANK) == 0
+                && !self.list_candidates().iter().any(is_near))
+    }
+
+    /// The demands and the join requests, ascending by rank.
+    fn list_candidates(&self) -> Vec<Candidate> {
         let neighborhood = self.relay.neighborhood();
         let counts = Vec::from_iter(self.retention.checkpoints().iter().map(|(_, cut)| cut.count_dots()));
         let create_candidate = |boards: BoardSet, rank: i16, position: u64| {
-            let floor_index = counts.iter().take_while(|count| is_fleet_large && **count <= position).count();
+            let floor_index = counts.iter().take_while(|count| **count <= position).count();
             Candidate { boards, rank, floor_index }
         };
         let demands = neighborhood.demands.list_merged().iter().map(|merged| &merged.demand);
@@ -103,7 +110,7 @@ impl State {
         for (request, _) in neighborhood.requests.values() {
             let boards = if request.needs_history() { &request.boards } else { &request.snapshot_boards };
             let rank = request.get_demand_rank();
-            let is_skipped = is_fleet_large && (request.device == self.device || rank > MAX_DEMAND_RANK);
+            let is_skipped = request.device == self.device || rank > MAX_DEMAND_RANK;
             if !boards.is_empty() && !is_skipped {
                 candidates.push(create_candidate(boards.clone(), rank, self.find_request_position(request)));
             }
