@@ -14,6 +14,9 @@ use crate::{BoardSet, Delivery, DeviceId, ProtocolPath};
 /// A device forwards this many distinct demands, the most urgent ones.
 const MAX_FORWARDED_COUNT: usize = 64;
 
+/// In a large fleet, this many of them travel beyond [`MAX_DEMAND_RANK`], since no relay carries them unasked there.
+const MAX_DISTANT_COUNT: usize = 16;
+
 /// On an uplink, forwarded demands wait while this many bytes of them are unacknowledged.
 const MAX_UPLINK_BYTES: u64 = 4 << 10;
 
@@ -71,6 +74,7 @@ impl DemandGossip {
         let (state, wall_s) = (inputs.state, inputs.now.wall_s);
         let (source, demand) = match message {
             DemandMessage::FleetSize { is_large, declines_history } => {
+                self.checked_count = None;
                 return (peer.states_large_fleet, peer.declines_history) = (is_large, declines_history);
             }
             DemandMessage::CompletionRequest { boards, is_gateway } => {
@@ -133,6 +137,7 @@ impl DemandGossip {
             && inputs.get_allowance(peer.states_large_fleet).is_some();
         let fleet_size = (is_large, declines_history);
         if std::mem::replace(&mut self.sent_fleet_size, fleet_size) != fleet_size {
+            self.checked_count = None;
             channel.send(Message::Demand(DemandMessage::FleetSize { is_large, declines_history }));
         }
     }
@@ -181,16 +186,17 @@ impl DemandGossip {
         {
             return;
         }
+        let is_large = self.sent_fleet_size.0 || peer.states_large_fleet;
         let start_offset = channel.get_output_offset();
-        for MergedDemand { source, boards_hash, demand } in
-            demands.list_merged().iter().take(MAX_FORWARDED_COUNT)
+        for (index, MergedDemand { source, boards_hash, demand }) in
+            demands.list_merged().iter().take(MAX_FORWARDED_COUNT).enumerate()
         {
             if is_uplink && channel.get_output_offset() - start_offset >= MAX_UPLINK_BYTES {
                 return;
             }
             if let DemandSource::Device(device) = *source
                 && device != inputs.config.peer
-                && demand.get_rank() < MAX_DEMAND_RANK
+                && (demand.get_rank() < MAX_DEMAND_RANK || (is_large && index < MAX_DISTANT_COUNT))
                 && self.load_known(inputs).record_rank(*boards_hash, demand.get_rank() + 1)
             {
                 channel.send(create_message(device, demand, inputs.now.wall_s));

@@ -103,9 +103,10 @@ impl JoinRequestGossip {
         };
         // In a large fleet, a request would otherwise reach every tablet, and none of the distant ones serves it.
         let is_fleet_large = inputs.get_allowance(false).is_some();
+        let max_rank = state.relay().neighborhood().get_max_request_rank(MAX_DEMAND_RANK);
         let is_unsent = |(request, _): &&(JoinRequest, u64)| {
             let is_distant =
-                is_fleet_large && !request.boards.is_empty() && request.get_demand_rank() >= MAX_DEMAND_RANK;
+                is_fleet_large && !request.boards.is_empty() && request.get_demand_rank() >= max_rank;
             request.device != inputs.config.peer
                 && !is_distant
                 && self.versions.is_news(request.device, request.version)

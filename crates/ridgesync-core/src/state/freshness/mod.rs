@@ -75,7 +75,8 @@ impl FreshnessEvent {
                 freshness.record_meeting(peer, is_archive, wall_s);
             }
             Self::ArchiveTimeLearned(time, cut) => {
-                freshness.learn_archive_time(time, &cut, state.visibility.cut())
+                freshness.learn_archive_time(time, &cut, state.visibility.cut());
+                state.record_archived_count(time.time_s, cut.count_dots());
             }
             Self::FutureTimesRemoved { wall_s } => {
                 state.retention.keep_latest_news(freshness.get_latest_news_s().unwrap_or(0), wall_s);

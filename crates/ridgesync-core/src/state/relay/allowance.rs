@@ -15,7 +15,7 @@ pub(crate) const DAY_S: u64 = 86_400;
 const CAPACITY_DAYS: u64 = 3;
 pub(crate) const MAX_NEAR_RANK: i16 = 1;
 
-/// The bytes of entries are averaged over this many days.
+/// A fleet's entries are averaged over this many days.
 const VOLUME_DAYS: u64 = 8;
 
 /// The stored length that estimates assume for an entry.
@@ -41,6 +41,10 @@ impl DailyVolume {
         (days().map(|(_, byte_count)| byte_count).sum(), day_count * DAY_S)
     }
 }
+
+/// Recent archive times, ascending and a day apart, each with the number of archived entries then.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ArchivedCounts(Vec<(u64, u64)>);
 
 /// The allowance of a tablet at one time.
 #[derive(Clone, Copy, Debug)]
@@ -70,17 +74,29 @@ impl State {
     }
 
     /// Whether the fleet's recent entries exceed a tablet's allowance: by the bytes of those that this device has stored, or
-    /// by the number that it knows to have been archived in the retention period. A new device knows neither, and relies on
-    /// its peers.
+    /// by the growth of the archived cut between archive times. A new device knows neither, and relies on its peers.
     pub fn is_fleet_large(&self, wall_s: u64) -> bool {
         let (byte_count, duration_s) = self.relay.daily_volume.sum_bytes(wall_s);
-        let first = self.retention.checkpoints().get(self.count_aged_checkpoints(wall_s).saturating_sub(1));
+        let first = self.relay.archived_counts.0.first().zip(self.freshness.get_latest_news_s());
         byte_count > self.count_refilled_bytes(duration_s)
-            || first.is_some_and(|(date_s, cut)| {
-                let entry_count = self.archived().count_dots().saturating_sub(cut.count_dots());
-                let age_s = self.get_checkpoint_age_s(*date_s, wall_s).max(DAY_S);
-                entry_count.saturating_mul(ESTIMATED_ENTRY_BYTES) > self.count_refilled_bytes(age_s)
+            || first.is_some_and(|(&(first_s, first_count), latest_s)| {
+                let entry_count = self.archived().count_dots().saturating_sub(first_count);
+                let allowed_bytes = self.count_refilled_bytes(latest_s.abs_diff(first_s).max(DAY_S));
+                entry_count.saturating_mul(ESTIMATED_ENTRY_BYTES) > allowed_bytes
             })
+    }
+
+    /// Records that an archive had at most `entry_count` entries at its time `time_s`.
+    pub(in crate::state) fn record_archived_count(&mut self, time_s: u64, entry_count: u64) {
+        let counts = &mut self.relay.archived_counts.0;
+        counts.retain(|(known_s, _)| known_s.abs_diff(time_s) < VOLUME_DAYS * DAY_S);
+        // A refilling archive states too few entries.
+        let entry_count = entry_count.max(self.custody.archived().count_dots());
+        if !self.role.is_archive()
+            && counts.last().is_none_or(|(last_s, _)| time_s >= last_s.saturating_add(DAY_S))
+        {
+            counts.push((time_s, entry_count));
+        }
     }
 
     /// Adds the new `entries` to the volume by which [`State::is_fleet_large`] judges.

@@ -11,7 +11,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::allowance::{Allowance, MAX_NEAR_RANK};
-use self::allowance::{DailyVolume, SpentAllowance};
+use self::allowance::{ArchivedCounts, DailyVolume, SpentAllowance};
 pub use self::demands::{DemandSource, DeviceDemand};
 pub(crate) use self::demands::{Demands, MAX_DEMAND_RANK, MergedDemand};
 pub use self::fallback::FallbackDelivery;
@@ -52,6 +52,7 @@ pub(crate) struct Relay {
     has_counted_foreign_bytes: bool,
     fallback: Fallback,
     spent_allowance: SpentAllowance,
+    archived_counts: ArchivedCounts,
     #[serde(skip)]
     daily_volume: DailyVolume,
     /// Counts the changes, other than new whole entries and steps, after which a peer can download more.
@@ -171,6 +172,7 @@ impl Relay {
             has_counted_foreign_bytes,
             fallback,
             spent_allowance,
+            archived_counts,
             ..
         } = std::mem::take(self);
         *self = Self {
@@ -180,6 +182,7 @@ impl Relay {
             has_counted_foreign_bytes,
             fallback,
             spent_allowance,
+            archived_counts,
             ..Self::default()
         };
     }

@@ -6,9 +6,12 @@ use foldhash::HashMap;
 
 use super::allowance::{Allowance, DAY_S, ESTIMATED_ENTRY_BYTES, MAX_NEAR_RANK};
 use super::demands::{DemandSource, MAX_DEMAND_RANK};
-use super::neighborhood::JoinRequest;
+use super::neighborhood::{JoinRequest, Neighborhood};
 use crate::state::State;
 use crate::{BoardId, BoardSet, DotSet};
+
+/// See [`Neighborhood::get_max_request_rank`].
+const MAX_UNRANKED_REQUEST_COUNT: usize = 8;
 
 /// Boards whose history is needed above `floor`, which is a cut.
 #[derive(Clone, Debug, Default)]
@@ -30,6 +33,15 @@ impl JoinRequest {
     pub(crate) fn get_demand_rank(&self) -> i16 {
         let wait_days = u8::try_from(self.wait_s / DAY_S).unwrap_or(u8::MAX);
         i16::from(self.hop_count) - 1 - i16::from(wait_days)
+    }
+}
+
+impl Neighborhood {
+    /// The highest rank of a join request that a tablet of a large fleet serves, where the usual one is `max_rank`. While few
+    /// are open, it serves all.
+    pub fn get_max_request_rank(&self, max_rank: i16) -> i16 {
+        let mut open = self.requests.values().filter(|(request, _)| !request.boards.is_empty());
+        if open.nth(MAX_UNRANKED_REQUEST_COUNT).is_some() { max_rank } else { i16::MAX }
     }
 }
 
@@ -80,8 +92,9 @@ impl State {
     /// The boards of the join requests whose snapshots a tablet carries in a large fleet.
     pub fn collect_near_requested_boards(&self) -> BoardSet {
         let neighborhood = self.relay.neighborhood();
+        let max_rank = neighborhood.get_max_request_rank(MAX_NEAR_RANK);
         neighborhood.collect_boards(|request| {
-            (request.get_demand_rank() <= MAX_NEAR_RANK).then_some(&request.snapshot_boards)
+            (request.get_demand_rank() <= max_rank).then_some(&request.snapshot_boards)
         })
     }
 
@@ -107,10 +120,11 @@ impl State {
         let mut candidates = Vec::from_iter(
             demands.map(|demand| create_candidate(demand.boards.clone(), demand.get_rank(), demand.position)),
         );
+        let max_rank = neighborhood.get_max_request_rank(MAX_DEMAND_RANK);
         for (request, _) in neighborhood.requests.values() {
             let boards = if request.needs_history() { &request.boards } else { &request.snapshot_boards };
             let rank = request.get_demand_rank();
-            let is_skipped = request.device == self.device || rank > MAX_DEMAND_RANK;
+            let is_skipped = request.device == self.device || rank > max_rank;
             if !boards.is_empty() && !is_skipped {
                 candidates.push(create_candidate(boards.clone(), rank, self.find_request_position(request)));
             }
