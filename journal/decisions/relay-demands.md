@@ -40,7 +40,28 @@ Without 0x46 a crew's logs differ, which made [an old cycle of requests](../bugs
 
 ## Results
 
-RESULTS
+One simulation each, of 48 hours with an outage of 12, in equal camps. The allowance is scaled to 1.6 MB, a tenth, so that these fleets exceed it. The bytes are those that the review's probe counted for the mean tablet.
+**The runs precede the fixes of R1 to R4,** and there was no CPU time to repeat them. R4's fix can raise a tablet's archived data to the allowance, about 0.8 MB here. The runs of 100 and 400 tablets include derived repairs.
+
+| Tablets; in a camp; boards on each | 100; 25; 50 | 400; 25; 50 | 150; 50; 100 |
+|---|--:|--:|--:|
+| Tablet, MB a day: 0.7.0 | 1.93 | 6.72 | 5.31 |
+| **With demands** | **1.20** | **1.51** | 2.92 |
+| Of those, streams 0x40 and 0x46: 0.7.0; with demands | 1.12; 0.58 | 5.36; 0.65 | |
+| Mean delay above the lower bound: 0.7.0; with demands | 1.0%; 0.2% | 1.3%; 2.0% | 1.3%; 1.5% |
+| The same at p99 | 0.3%; 0.3% | 4.6%; 4.9% | 0.9%; 4.1% |
+| Tablet's store after 48 hours, MB | 9.4; 6.3 | 31.0; 7.4 | 31.5; 20.4 |
+| Gateway's satellite link, MB a day | 0.46; 0.64 | 1.36; 2.74 | |
+
+Four times the fleet costs a tablet 1.26 times the bytes, against 3.5. Without derived repairs, 100 tablets took 1.27 MB a day. Nothing was undelivered, and no promise was violated.
+The doubled satellite bytes are the price of the newcomer's fix.
+
+```sh
+RIDGESYNC_CREWS_PER_INCIDENT=5 ridgesync fleet generate --workload uneven --seed 7301 --archives 2 --hours 48 --reassignments-per-day 0.07 --satellite-outage-hours 12 \
+    --final-no-relay --final-rounds 2 --incident-skew 0 --boards-per-tablet 50 --tablets 400 --couriers 8
+```
+
+That variable and the counters are in the review's `relay-experiments.patch`. The couriers had `"courier":true`, and the simulator `--sample-interval 16`.
 
 ## Left
 

@@ -12,7 +12,7 @@ any of them. A live gateway gets an update within a minute of a new report. The 
 `blocking_boards` in the status names the boards that lack that coverage, and `ridgesync status` lists them.
 
 **Cost.** In a fleet whose camps share boards, a gateway downloads nearly all history, trimmed, after its camp's own boards. Three hops already gave it 93 to 100% at 4,000 tablets. In the [simulations](../../decisions/relay-demands.md#results)
-of 100 tablets, its satellite bytes rose from 0.46 to 0.79 MB a day.
+its satellite bytes rose from 0.46 to 0.64 MB a day at 100 tablets, and from 1.36 to 2.74 at 400.
 
 **Left.** A device that has never reported the camp's board to an archive, or whose report arrived after the outage began, is still blocked if its other boards are outside all of those sets.
 
