@@ -12,4 +12,4 @@ The new case `progress/delta_survives_cuts_and_kills` failed three times while I
 
 1. The base was not durable, so a kill lost the staged bytes. That was the engine's fault, and taking a base is now an event.
 2. Twice, the sum of all proxies' bytes was 1.12 MB against a limit of 0.78 MB, although the path counts showed one delta and three resumptions. From reading, a proxy also counts what it drains from the socket of a killed
-   archive, which no tablet receives. The check now limits the last meeting to the whole length less two thirds of each earlier window, so one lost window exceeds it only narrowly, and two clearly. The path counts detect any restart.
+   archive, which no tablet receives. The check now limits the last meeting to the whole length less two thirds of each earlier window. By my estimate it detects the loss of two windows, and not of one. The path counts detect any restart.
