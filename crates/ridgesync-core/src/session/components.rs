@@ -190,6 +190,7 @@ impl Components {
                     self.serve,
                     self.announce,
                     self.gossip,
+                    self.demands,
                     self.floors,
                     channel.sent_dots,
                     channel.bounds,
