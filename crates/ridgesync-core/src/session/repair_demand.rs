@@ -2,7 +2,7 @@
 //!
 //! A peer that stores those boards derives the same repair, and publishes it for its own peers. So each chain of meetings carries it.
 //! The holders in a meeting of several devices would all publish at once, so each first leaves that to its *delegates*: the
-//! connected archives, gateways, and tablets with a lower id. The session does not complete until it has the repairs.
+//! connected archives, and the tablets with a lower id. The session does not complete until it has the repairs.
 
 use super::channel::{Channel, Inputs, Peer};
 use super::hub::LinkState;
@@ -12,6 +12,10 @@ use crate::{BoardSet, Delivery, RepairDemand};
 /// No event tells a session that its delegates have changed, so it examines them this often while it waits.
 const DELEGATE_POLL_INTERVAL_MS: u64 = 100;
 
+/// The live tablets of a gateway get a conflict at once, and do not know each other. Their ids divide them into this many groups,
+/// which publish one after another.
+const STAGGER_GROUP_COUNT: u32 = 8;
+
 #[derive(Debug, Default)]
 pub(super) struct DemandTracker {
     /// Whether a request has named the peer's active boards.
@@ -20,6 +24,8 @@ pub(super) struct DemandTracker {
     sent: Option<(RepairDemand, u64)>,
     /// While the peer lacks a repair, the monotonic time from which neither a delegate nor a download delays it.
     deadline_ms: Option<u64>,
+    /// While a live gateway lacks a repair, the monotonic time at which the group of this device publishes.
+    stagger_end_ms: Option<u64>,
 }
 
 impl DemandTracker {
@@ -57,9 +63,19 @@ impl DemandTracker {
         channel: &mut Channel,
     ) -> bool {
         let Some(mut demand) = self.find_demand(inputs, peer).filter(|_| !is_arriving) else {
-            self.deadline_ms = None;
+            (self.deadline_ms, self.stagger_end_ms) = (None, None);
             return false;
         };
+        if peer.is_gateway && channel.lifecycle.is_complete() {
+            let group = u64::from(inputs.state.device().0 % STAGGER_GROUP_COUNT);
+            let delay_ms = group * inputs.get_tuning().meeting.repair_stagger_interval_ms;
+            if channel.wait_until(
+                *self.stagger_end_ms.get_or_insert(inputs.now.monotonic_ms + delay_ms),
+                inputs.now,
+            ) {
+                return false;
+            }
+        }
         let (now_ms, revision) =
             (inputs.now.monotonic_ms, inputs.state.repairs().repaired_boards().get_revision());
         // After a timeout, only a later repair starts the next wait.
@@ -108,8 +124,10 @@ impl DemandTracker {
         if config.is_peer_archive {
             return (*peer.inventory.as_ref()?.visible == **state.visible()).then(RepairDemand::default);
         }
-        (self.has_peer_boards && state.has_repair_beyond(&peer.active))
-            .then(|| RepairDemand { peer_boards: peer.active.clone(), ..RepairDemand::default() })
+        // A gateway derives nothing, and serves tablets with any boards.
+        let peer_boards = if peer.is_gateway { BoardSet::default() } else { peer.active.clone() };
+        (self.has_peer_boards && state.has_repair_beyond(&peer_boards))
+            .then(|| RepairDemand { peer_boards, ..RepairDemand::default() })
     }
 }
 
@@ -118,7 +136,6 @@ impl DemandTracker {
 fn may_delay_repairs(inputs: &Inputs<'_>, peer: &Peer) -> bool {
     peer.is_relaying()
         && !inputs.config.is_peer_archive
-        && inputs.state.role().is_tablet()
         && inputs.hub.lock_scheduler().list_links().nth(1).is_some()
 }
 
@@ -126,7 +143,7 @@ fn may_delay_repairs(inputs: &Inputs<'_>, peer: &Peer) -> bool {
 fn list_delegate_boards(inputs: &Inputs<'_>) -> Option<Vec<BoardSet>> {
     let (scheduler, state) = (inputs.hub.lock_scheduler(), inputs.state);
     let is_delegate = |link: &&LinkState| {
-        link.is_peer_archive || link.peer < state.device() || link.is_peer_gateway != Some(false)
+        link.is_peer_archive || (link.peer < state.device() && link.is_peer_gateway != Some(true))
     };
     let get_boards = |link: &LinkState| match link.is_peer_archive {
         true => Some(state.repairs().repaired_boards().list_input_boards().collect()),

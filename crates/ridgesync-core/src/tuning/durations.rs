@@ -103,6 +103,8 @@ define_durations! {
 define_durations! {
     /// The timers of a session as a whole.
     MeetingDurations {
+        /// The groups of the live tablets of a gateway publish a repair this far apart.
+        repair_stagger_interval_ms = 500, 10..=1_000;
         /// A tablet leaves a repair that a peer needs to another connected holder for this long.
         repair_delegation_timeout_ms = 3_000, 100..=10_000;
         /// A live session renews its baseline this often.

@@ -212,7 +212,7 @@ fn the_demand_of_a_live_peer_waits_for_the_open_download() {
 }
 
 #[test]
-fn a_gateway_publishes_the_repair_for_its_tablets() {
+fn a_gateway_writes_no_repair_and_carries_that_of_a_holder() {
     let (mut fleet, [moved, edited]) = create_conflict();
     let gateway = fleet.add_device("");
     for peer in [ARCHIVE, HOLDER, ARCHIVE] {
@@ -220,10 +220,11 @@ fn a_gateway_publishes_the_repair_for_its_tablets() {
     }
     fleet.copy_entry(moved, MOVER, gateway);
     fleet.copy_entry(edited, EDITOR, gateway);
-    assert_eq!(fleet.get_status(gateway).repair_count, 1);
     fleet.run_meeting(HOLDER, gateway, true);
-    fleet.add(HOLDER, "C");
-    assert_shows_edit(&fleet, HOLDER, 0);
+    fleet.run_meeting(READER, gateway, true);
+    assert_eq!(fleet.get_status(gateway).repair_count, 0);
+    assert_shows_edit(&fleet, HOLDER, 1);
+    assert_shows_edit(&fleet, READER, 0);
 }
 
 #[test]

@@ -186,7 +186,7 @@ impl<S: Store> Staging<S> {
         self.changes.push(change);
     }
 
-    /// Whether this device writes the repairs that read its log. A gateway only joins the slots that it caches.
+    /// Whether this device writes repairs at all. A gateway's would make its tablets' edits follow all that it caches.
     pub fn writes_repairs(&self) -> bool {
         !self.state.role().is_gateway() && !self.author.is_passive()
     }

@@ -43,7 +43,7 @@ pub fn repair_slots(
     now: Time,
 ) -> Result<bool, StoreError> {
     repair.run_step(staging)?;
-    if staging.author.is_passive()
+    if !staging.writes_repairs()
         || staging.state.replacements().shows_written_off()
         || staging.downloads.is_open(Download::Other, now)
     {
@@ -87,7 +87,7 @@ fn repair_due_slots(
     staging.invalidations.mark_inconsistencies();
     let ids = BTreeSet::from_iter(names.iter().map(|(_, id)| id.as_bytes()));
     repair.publish_repairs(staging, |key, _| ids.contains(key.to_item_key().id))?;
-    let (mut slots, is_gateway) = (Vec::new(), staging.state.role().is_gateway());
+    let mut slots = Vec::new();
     for (board, id) in names {
         let named = staging
             .state
@@ -95,8 +95,7 @@ fn repair_due_slots(
             .get(board)
             .into_iter()
             .flat_map(|state| state.slots_with_id(id.as_bytes()));
-        let due = named.filter(|slot| slot.is_due() && !(is_gateway && slot.key().birth.board().is_none()));
-        slots.extend(due.map(|slot| (*board, slot.clone())));
+        slots.extend(named.filter(|slot| slot.is_due()).map(|slot| (*board, slot.clone())));
     }
     repair.write_repairs(staging, &slots)
 }
@@ -116,9 +115,7 @@ fn schedule_repairs(staging: &mut Staging<impl Store>, now: Time) -> Result<(), 
     let mut authored = newly_due.clone();
     if !staging.state.role().is_archive() {
         authored.retain(|name| needs_own_repair(&staging.state, name));
-        if !staging.state.role().is_gateway() {
-            authored = select_authored(staging, &authored)?;
-        }
+        authored = select_authored(staging, &authored)?;
     }
     for slot in newly_due {
         let deadline_s = if authored.contains(&slot) || needs_verdict(&staging.state, &slot) {

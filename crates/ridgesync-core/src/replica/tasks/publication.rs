@@ -8,7 +8,7 @@ use crate::store::{Store, StoreError};
 use crate::tuning::ReplicaDurations;
 use crate::{BoardSet, RepairDemand, Time};
 
-/// The deadline of an archive, a gateway or an author.
+/// The deadline of an archive or an author.
 pub const IMMEDIATE_DEADLINE_S: u64 = 0;
 
 /// The next commit publishes all open tasks, and a start derives them. That takes about 10 ms for this many.
@@ -35,8 +35,7 @@ pub fn publish_on_demand(
 }
 
 /// Call it while no download is open. Publishes the repairs whose demand has waited for that. Returns whether there were any.
-///
-/// A gateway publishes all, since its tablets would each do so with their next commit. So does a tablet at its deadline.
+/// At their deadline it publishes all.
 pub fn publish_due_repairs(
     staging: &mut Staging<impl Store>,
     repair: &mut ImmediateRepair,
@@ -46,8 +45,7 @@ pub fn publish_due_repairs(
     let (state, mut demands) = (&staging.state, staging.downloads.take_repair_demands());
     let has_passed =
         |deadline_s| has_deadline_passed(deadline_s, None, &state.settings().tuning.replica, now.wall_s);
-    let is_due =
-        state.role().is_gateway() || state.repairs().publication_deadline_s().is_some_and(has_passed);
+    let is_due = state.repairs().publication_deadline_s().is_some_and(has_passed);
     // A failure would also roll back each delivery that still fits.
     if is_due && state.has_disk_room(state.repairs().open_tasks().len() as u64 * ESTIMATED_REPAIR_LENGTH) {
         demands.push(RepairDemand::default());
@@ -63,7 +61,7 @@ fn schedule_publication(staging: &mut Staging<impl Store>, now: Time) -> Result<
     let (task_count, deadline_s) = (repairs.open_tasks().len(), repairs.publication_deadline_s());
     let earliest_s = now.wall_s.saturating_add(delay_s);
     let deadline_s = match deadline_s {
-        _ if task_count == 0 || staging.state.role().is_gateway() => return Ok(()),
+        _ if task_count == 0 => return Ok(()),
         _ if task_count > MAX_OPEN_TASK_COUNT
             && deadline_s.is_none_or(|time_s| time_s > earliest_s.saturating_add(delay_s)) =>
         {

@@ -1,5 +1,5 @@
 //! Repairs conflicting moves and edits in the same atomic step, if that changes what this device shows. An archive writes an
-//! entry. Any other device derives the repair, and publishes it as an entry on demand (journal/decisions/derived-repairs.md).
+//! entry. A tablet derives the repair, and publishes it as an entry on demand (journal/decisions/derived-repairs.md).
 //! `due_slots` repairs the other conflicts.
 
 use super::births::BirthAssignment;
@@ -84,7 +84,7 @@ impl ImmediateRepair {
             }
             let is_changed = staging.invalidations.take_inconsistencies()
                 || !staging.state.repairs().repaired_boards().is_current(staging.state.boards());
-            if !is_changed || (staging.author.is_passive() && staging.state.role().is_archive()) {
+            if !is_changed || !(staging.writes_repairs() || staging.state.role().is_tablet()) {
                 return Ok(());
             }
             let mut found = self.task_index.update(staging.state.boards());
@@ -93,7 +93,6 @@ impl ImmediateRepair {
             } else if !found.is_empty() {
                 staging.downloads.record_archive_repair();
             }
-            // Slots without a birth may be of different items, and a gateway shows none of them.
             if !staging.writes_repairs() {
                 return Ok(());
             }
@@ -120,7 +119,7 @@ impl ImmediateRepair {
         let selected =
             staging.state.repairs().open_tasks().iter().filter(|(key, task)| is_selected(key, task));
         let mut keys = Vec::from_iter(selected.map(|(key, _)| key.clone()));
-        if keys.is_empty() || staging.author.is_passive() {
+        if keys.is_empty() || !staging.writes_repairs() {
             return Ok(false);
         }
         for _ in 0..MAX_REPAIR_ROUND_COUNT {
@@ -252,9 +251,9 @@ fn append_repairs(
 }
 
 /// The index for the flushed `state`. Each flush repairs the inconsistent tasks or stores them as open, unless it is
-/// that of an earlier release.
+/// a gateway's or that of an earlier release.
 fn create_task_index(state: &State) -> TaskIndex {
-    match state.persistence().needs_upgrade() {
+    match state.role().is_gateway() || state.persistence().needs_upgrade() {
         true => TaskIndex::new(state.role().is_archive()),
         false => TaskIndex::with_consistent_boards(state.role().is_archive(), state.boards().clone()),
     }

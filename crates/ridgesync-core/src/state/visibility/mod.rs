@@ -48,7 +48,7 @@ pub(crate) struct Visibility {
     #[serde(skip)]
     board_heads: OrdMap<BoardId, DotSet>,
     dependencies: DotSet,
-    /// On a gateway, `dependencies` as they were before it had hidden boards, or after its last repair. What it only relays creates none.
+    /// On a gateway, `dependencies` as they were before it had hidden boards. What it only relays creates none.
     own_dependencies: Option<DotSet>,
     /// The union of the visible cuts that [`VisibilityEvent::CutLowered`] has replaced.
     cut_before_lowering: Cut,
@@ -348,10 +348,6 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         self.visibility.dependencies = DotSet::from_prefixes([range.last_dot()]);
-        // A gateway's repair stays in the past of its device after the role has ended.
-        if let Some(own_dependencies) = &mut self.visibility.own_dependencies {
-            own_dependencies.clone_from(&self.visibility.dependencies);
-        }
         let added = self.store_commits(range);
         self.apply_entries(&added, store)
     }

@@ -61,8 +61,6 @@ pub struct Host<'a> {
     start_count: u64,
     read_count: usize,
     next_maintenance: Micros,
-    /// The unarchived entries of this device at the last flush.
-    own_dots: DotSet,
     /// Present if `replica` is a fork.
     fork_log: Option<ForkLog>,
 }
@@ -121,7 +119,6 @@ impl<'a> Host<'a> {
             start_count: 0,
             read_count: 0,
             next_maintenance: 0,
-            own_dots: DotSet::new(),
             fork_log: None,
         }
     }
@@ -299,20 +296,6 @@ impl<'a> Host<'a> {
         Time { wall_s, monotonic_ms: self.now / 1000 }
     }
 
-    /// Records the repairs that a gateway has written. No change lists them, but the transactions of its tablets follow them.
-    fn record_gateway_repairs(&mut self) {
-        let view = self.replica.view();
-        if view.is_archive() {
-            return;
-        }
-        let earlier = std::mem::replace(&mut self.own_dots, view.find_unarchived_own_dots());
-        if !view.has_own_boards() {
-            let added =
-                Vec::from_iter(self.own_dots.difference(&earlier).intersection(view.visible_cut()).iter());
-            self.recorder.record_change(to_seconds(self.now), &added, &[], &[], view.visible_cut());
-        }
-    }
-
     fn record_changes(&mut self, changes: Vec<Change>) {
         for change in &changes {
             let replaced = self.list_indexes(change.replaced_boards.iter());
@@ -326,7 +309,6 @@ impl<'a> Host<'a> {
                 &change.cut,
             );
         }
-        self.record_gateway_repairs();
         if !changes.is_empty() {
             let changed =
                 changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
