@@ -1,7 +1,6 @@
-"""Expected: data that a gateway only relays creates no dependency, so a crew mate shows an edit on a shared board at
-once. Open: the gateway's repair follows all that the gateway caches, and the edit follows that repair. So the crew mate
-holds the edit back for an archived entry on a board that no author has stored. In 0.7.0 the tablet wrote the repair. In
-the control the two operations do not conflict.
+"""Expected: data that a gateway only relays creates no dependency, so a crew mate shows an edit on a shared board.
+A faulty gateway writes a repair that follows all that it caches, and the edit follows that repair. The crew mate then
+holds the edit back for an entry on a board that no author has stored. In the control the operations do not conflict.
 """
 
 from support.case import IS_CONTROL, check_condition
