@@ -21,6 +21,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [archive-queue](decisions/archive-queue.md) | A waiting tablet asks every archive, one archive gives it a head start by its boards' traffic, and the first header wins. |
 | [archive-writer](decisions/archive-writer.md) | What was taken off the writer thread, what a refill still costs, and why an idle node wakes. |
 | [assignments](decisions/assignments.md) | An assignment is a property of a crew's board, so it needs no new message. A tablet's follower makes its replica set match, and a sync that brings a change runs a second session. |
+| [attachment-generations](decisions/attachment-generations.md) | Archives have generations that void earlier confirmations, and they also request the references that they lack. |
 | [attachments](decisions/attachments.md) | A field holds a hash, and the bytes travel encrypted under it, by offers and requests after all streams. A meeting without any has no further byte or round trip. |
 | [audit-campaigns](decisions/audit-campaigns.md) | The audit's campaigns and cases |
 | [barriers](decisions/barriers.md) | An archive names concurrent entries once, in an entry without slices. Later commits name only that entry. **It was undone,** because a refill then needs each barrier's one other holder. It is in b8de7e53. |
@@ -40,6 +41,14 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [catch-up-floor](decisions/catch-up-floor.md) | How far a lossless catch-up can shrink. **Superseded** by state-transfer-codec. |
 | [catch-up-memory](decisions/catch-up-memory.md) | A plan reserves its entries' length before it reads them. What does not fit is sent as steps that read the log in batches. |
 | [changed-tests-0.7](decisions/changed-tests-0.7.md) | One limit had been raised, and is restored. One test had lost its subject. Of 74 mutants, eight passed the tests near their code. Seven of those now fail a test. |
+| [changed-tests-0.8-attachments](decisions/changed-tests-0.8-attachments.md) | Four existing tests changed, and none lost an assertion. |
+| [changed-tests-0.8-deltas](decisions/changed-tests-0.8-deltas.md) | One selection of the repair model, and the simulator's dictionary fault. No assertion or limit of an existing test changed. |
+| [changed-tests-0.8-format](decisions/changed-tests-0.8-format.md) | Tests changed with the freeze of format 7 |
+| [changed-tests-0.8-lead](decisions/changed-tests-0.8-lead.md) | Three tests of deleted mechanisms are gone, one limit is restored, and one model check allows a repair to pass an id on. |
+| [changed-tests-0.8-leaks](decisions/changed-tests-0.8-leaks.md) | Tests that changed with the fixes of restricted boards in 0.8 |
+| [changed-tests-0.8-relay](decisions/changed-tests-0.8-relay.md) | One set-up, and one case made stricter. No assertion changed. |
+| [changed-tests-0.8-repairs](decisions/changed-tests-0.8-repairs.md) | Changed tests of 0.8: derived repairs |
+| [changed-tests-0.8-seeds](decisions/changed-tests-0.8-seeds.md) | Changed checks of 0.8: the simulator's checker |
 | [checker-rules](decisions/checker-rules.md) | The checker's rules |
 | [clocks](decisions/clocks.md) | A wrong clock does not shift the fleet's times, and a stamp is a list of times. |
 | [coalesced-catch-up](decisions/coalesced-catch-up.md) | Coalesced steps, beside snapshots. **Superseded** by state-transfer. |
@@ -57,15 +66,20 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [crew-download](decisions/crew-download.md) | A crew's leader, on a link chosen by round trip. **Superseded** by session-streams and link-class. |
 | [delivery-check](decisions/delivery-check.md) | Which transactions must be delivered. Extended by round-trip-check. |
 | [delivery-limits](decisions/delivery-limits.md) | Three open stalls cannot be fixed without breaking another promise, and are now stated limits. The argument for a fourth does not cover its test. |
+| [delta-codec](decisions/delta-codec.md) | Deltas keep whole slots and code them at assembly. They take 1 to 3% fewer bytes than transfers, 15% fewer in a burst, and a fifth of their CPU there. The targets of 10% and 120 ms are missed. |
+| [deltas](decisions/deltas.md) | Behind `--epochs`, a tablet catches up and joins by epoch deltas. They take 0.7.0's bytes and half of its archive CPU in a burst of 32. What must precede the default is at the end. |
+| [derived-repairs](decisions/derived-repairs.md) | A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a conflict has 2.8 repairs, not 30. A gateway's repairs add dependencies. |
 | [device-indexes](decisions/device-indexes.md) | Device indexes after a rollback |
 | [device-reports](decisions/device-reports.md) | What an archive knows about each device. The arrival rows **superseded** by headquarters-timings. |
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
 | [disk-faults](decisions/disk-faults.md) | Failed reads, failed syncs and quotas. |
+| [epochs](decisions/epochs.md) | Archives keep slot versions at a hash chain of archived cuts, and follow the longest chain. There are no batches, and no record is trusted. |
 | [fallback](decisions/fallback.md) | A tablet without progress publishes its need, one source answers with a bundle, and relays carry that unread and in parts. It ends the stalls that came from ranking snapshots and from small relays. |
 | [feature-timings](decisions/feature-timings.md) | Times and bytes of small and large inputs, from development builds before release 0.7.0. |
 | [fleet-runs-0.6](decisions/fleet-runs-0.6.md) | The largest fleet on one machine, and 4,000 tablets at their real traffic with faults. |
 | [fleet-runs](decisions/fleet-runs.md) | Scenarios on real processes, and what they found. |
 | [forwarding-records](decisions/forwarding-records.md) | Compress the paths of departed tasks, but omit and hash nothing. |
+| [freezing-format-7](decisions/freezing-format-7.md) | Frozen copies of the stored types convert into the present ones, so a change that affects an upgrade no longer compiles. |
 | [gateway-cpu](decisions/gateway-cpu.md) | Why a gateway's sessions took a minute in a large camp. |
 | [gateways](decisions/gateways.md) | Serving crews that never meet an archive. |
 | [generated-ids](decisions/generated-ids.md) | A node generates numbered item ids, and the console uses them. They save 20% of an `uneven` catch-up. Clients that keep UUIDs gain nothing. |
@@ -78,6 +92,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [http](decisions/http.md) | Streamed reads, errors, OpenAPI and idle connections. |
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [independent-reading-0.7](decisions/independent-reading-0.7.md) | Three arguments hold, each under a named promise. The others do not cover their cases, which stay open bugs. One case had been overwritten, and is restored. |
+| [independent-test-0.8-leaks-and-attachments](decisions/independent-test-0.8-leaks-and-attachments.md) | Real nodes showed one leak, one new loss, six gaps in the safety of attachments and an export that overwrote any file. Offers held. The checker's corrections hide no engine fault that I could find. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
 | [landing-0.7-limits](decisions/landing-0.7-limits.md) | Twenty of 33 open cases pass. Independent tests of the fixes undid two of them: derived board ids, and barriers. |
@@ -91,6 +106,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [live-queries](decisions/live-queries.md) | A query's updates are differences between two views, found by skipping shared chunks, with one dispatcher for all followers. |
 | [local-history](decisions/local-history.md) | **Superseded.** In a large fleet, a tablet takes archived entries outside its neighborhood only from other tablets, and only recent ones. |
 | [log-mirror](decisions/log-mirror.md) | An archive appends its entries to segments outside the database: before a client's commit, or in idle time once 16,384 are missing. |
+| [long-dependency-lists](decisions/long-dependency-lists.md) | A list of eight or more dependencies is coded as its difference from the previous one of the stream. |
 | [long-stamps](decisions/long-stamps.md) | A stamp that exceeds its 128 bits keeps its earlier elements in a table of the process, so four wrong clocks no longer misorder edits. |
 | [lossy-links](decisions/lossy-links.md) | Congestion control, and the window of relay data. |
 | [main-job-full-size](decisions/main-job-full-size.md) | 2,000 of 4,000 `uneven` tablets return at once to two archives. The p99 fell from 252 and 198 s to 156 and 181 s, against a limit of 74 s. The archives' planners are the bottleneck. |
@@ -108,12 +124,14 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [pre-0.7-results](decisions/pre-0.7-results.md) | The figures that the manual published until 0.7.0, for 0.5.0 and for a development build without that release's fixes. |
 | [promise-audit](decisions/promise-audit.md) | The independent audit, and what it found. |
 | [promises-0.7](decisions/promises-0.7.md) | The manual's promises for attachments, restricted boards, assignments, generated ids, backups, bundles and enrollment, with the ids that the cases use. |
+| [push-offers](decisions/push-offers.md) | In a crew, only an entry's source pushes it. The others offer it, and push on request. |
 | [reading-format-6](decisions/reading-format-6.md) | The present types read format 6, and a thread-local flag tells them which fields it lacks. |
 | [real-machines-0.4](decisions/real-machines-0.4.md) | Runs of 0.4.0 over lossy links and under faults, and the link measurement that they corrected. |
 | [recorded-facts](decisions/recorded-facts.md) | Recorded facts: lost moves, suffixes, increases and runs |
 | [recovery-limits](decisions/recovery-limits.md) | Which values got a second copy, and the attempts at an archive's received entries and at a tablet that has lost two files. |
 | [redial](decisions/redial.md) | A silent uplink's session moves to a new connection with its byte stream, and others take over only after a probe. |
 | [relay-budget](decisions/relay-budget.md) | What gives way when a relay is full. |
+| [relay-demands](decisions/relay-demands.md) | A tablet of a large fleet carries whole demands, the nearest first, within 16 MiB a day. |
 | [relay-throughput](decisions/relay-throughput.md) | Bulk frames on fast links. |
 | [relayed-requests](decisions/relayed-requests.md) | Six open stalls ended by corrections of existing rules, without the fallback. Eight remain, each with the reason why no small rule ends it. |
 | [release-0.2](decisions/release-0.2.md) | Release 0.2 against 0.1 |
@@ -141,6 +159,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [runner-model](decisions/runner-model.md) | How `fleet run` plays a scenario |
 | [sdk](decisions/sdk.md) | No foreign code runs on a node's thread. Logs pass a bounded queue, and Kotlin's coroutines wrap the blocking calls with a cancellation token. Saving a peer is explicit. |
 | [second-copies](decisions/second-copies.md) | Second copies come first |
+| [session-layers](decisions/session-layers.md) | Each exchange's messages are in `wire/`, shared state is in `channel/`, and protocol 8 has no negotiation. |
 | [session-streams](decisions/session-streams.md) | Prioritized streams, and the components of a session. |
 | [sessions](decisions/sessions.md) | One request at a time, in stages. **Superseded** by session-streams. |
 | [set-tables](decisions/set-tables.md) | Naming cuts and sets of boards on the wire. |
@@ -418,3 +437,17 @@ Each has a file of its own.
 - [A void copy with an equal stamp made holders differ](bugs/0.7/void-copy-with-equal-stamp.md)
 - [A withdrawal from restored headquarters leaves a member without the key](bugs/0.7/withdrawal-after-restore-omits-member.md)
 - [A withdrawal after a restore undoes itself and the earlier one](bugs/0.7/withdrawal-after-restore-regrants.md)
+- [An attachment's file name was its field name](bugs/0.8/attachment-name-is-field-name.md)
+- [Attachments were lost, or counted as safe](bugs/0.8/attachments-lost-or-miscounted.md)
+- [The checker expected deliveries that a relay could not make](bugs/0.8/checker-overestimates-small-relays.md)
+- [A new relay lacks the demand of a tablet that has met it](bugs/0.8/demand-lost-with-rejected-base.md)
+- [A derived repair differed between holders, or was taken back](bugs/0.8/derived-repair-differs-or-regresses.md)
+- [Exports and backups replace files that are not their own](bugs/0.8/exports-replace-foreign-files.md)
+- [A tablet whose archive fails queues again at the other](bugs/0.8/failover-queues-again.md)
+- [A gateway's repair makes edits follow all that it caches](bugs/0.8/gateway-repair-adds-dependencies.md)
+- [An import published restricted data](bugs/0.8/import-publishes-restricted-data.md)
+- [Forked processes shared keys, and a revocation missed its device](bugs/0.8/keys-and-revocations-miss-their-device.md)
+- [A newcomer holds back its camp's edits in an outage](bugs/0.8/newcomer-blocked-in-outage.md)
+- [Repeated steps circulate in a live crew](bugs/0.8/repeated-steps-circulate.md)
+- [Two tasks repeated work that grows with the log](bugs/0.8/repeated-work-on-archives.md)
+- [A restricted board arrives before its key](bugs/0.8/restricted-board-before-its-key.md)

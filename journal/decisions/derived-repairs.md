@@ -1,6 +1,6 @@
 # Derive repairs, and publish them on demand
 
-> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a conflict has 2.8 repairs, not 30. A gateway's repairs [add dependencies](../bugs/0.8/gateway-repair-adds-dependencies.md).
+> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a conflict has 2.8 repairs, not 30. A gateway's repairs add dependencies.
 
 ## Problem
 
