@@ -1,6 +1,6 @@
 # Derive repairs, and publish them on demand
 
-> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a conflict has 2.8 repairs, not 30. A gateway's repairs add dependencies.
+> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a fleet writes 1,273 repair entries, not 8,300. Repairs by gateways saved a further third, but [broke a guarantee](../bugs/0.8/gateway-repair-adds-dependencies.md), and were undone.
 
 ## Problem
 
@@ -24,7 +24,7 @@ A tablet that may show a written-off entry still takes a step back.
 
 ## What each change gained
 
-Repairs for each conflict, with a gateway. One run each.
+Repairs for each conflict, with a gateway that still wrote repairs. One run each.
 
 | Version | 100 tablets | 200 tablets |
 |---|--:|--:|
@@ -49,6 +49,17 @@ RT=1 ridgesync fleet simulate fleet.jsonl --sample-interval 16 2>&1 | grep -c '^
 A repair is one task in one entry. The report counts entries, so [a patch](derived-repairs-trace.patch) for 85ddbed1 prints them. The fleet writes a nominal 1,500 transactions a day at each size.
 Each pair is 0.7.0 and this design, from one run. The rows with 50 tablets are of 0b65578e, before the last change above.
 
+**The final design, in which a gateway writes no repair (7ef61ca8), has one run:** 200 tablets with a gateway and seed 21.
+
+| | 0.7.0 | With the gateway's repairs | Final |
+|---|--:|--:|--:|
+| Repair entries, for about 860 conflicts | 8,300 | 864 | 1,273 |
+| Repairs for each conflict | 29.8 | 2.8 | not counted |
+| Pending hours | 3,189 | 464 | 2,109 |
+| MB on all links | 692 | 238 | 241 |
+
+The entries suggest about 4 repairs for each conflict, so **the target of 3.5 is probably missed with a gateway.** Below, the rows with a gateway are those with its repairs. The others do not depend on them.
+
 | Tablets | Gateway | Seed | Repairs for each conflict | Pending hours | MB on all links |
 |--:|---|--:|--:|--:|--:|
 | 200 | yes | 21 | 29.8 → 2.8 | 3,189 → 464 | 692 → 238 |
@@ -59,7 +70,7 @@ Each pair is 0.7.0 and this design, from one run. The rows with 50 tablets are o
 | 50 | no | 77 | not counted → 2.3 | 2,582 → 2,516 | 70 → 49 |
 
 The bytes include other changes of this release. **Without gateways the count still grows,** since crews that do not meet each publish for their own members. Two seeds do not establish the last row's margin.
-Twenty real, live tablets at a gateway wrote 20 repairs for each of 500 conflicts. Now the gateway writes one.
+Twenty real, live tablets at a gateway wrote 20 repairs for each of 500 conflicts. With its repairs, the gateway wrote one. Five such tablets now write at most two in all (`tablets_repeat_repairs`).
 
 On real nodes with optimized debug builds, on an overloaded machine, one run each:
 
@@ -73,7 +84,7 @@ A flush does not grow with the open tasks. **The first commit does,** since it p
 
 ## Left
 
-- The gateway's dependencies, above.
+- Count the final design's repairs. Then let a gateway choose one holder and ask it for the repair: it knows its tablets' boards. That would replace the stagger by id, under which an eighth of its live tablets still publish at once.
 - `answers/source_holder_lists_no_lost_move` still fails. Only the slot on a move's destination can tell that it has lost, so the fix is a change of a merge rule.
 - Authors still publish when their download ends, and an archive repairs each part of an upload. They are 1.5 of the 2.8. A mesh in which all are authors was not measured; the prototype did not improve it.
 - A task closes when its winner leaves the stored boards and no copy remains. It then drops its retained values, so it can be pending if it returns without them.

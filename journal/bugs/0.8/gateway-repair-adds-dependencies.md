@@ -1,19 +1,17 @@
-# A gateway's repair makes edits follow all that it caches
+# A gateway's repair made edits follow all that it cached
 
-**Found by** `--relays-only` seed 483053, and by an independent tester on real nodes. 0.7.0 passes both.
+**Found by** `--relays-only` seed 483053, and by an independent tester on real nodes. No release had it.
 
 **How it showed.** A tablet syncs with a gateway with `"relay":false`, or has a budget of 2 kB, and then edits. A crew mate holds that edit back through any number of meetings
 with the author. It waits for an archived entry on one of its boards that the author never stored.
 
-**Cause.** Since [derived repairs](../../decisions/derived-repairs.md) a gateway writes repairs. Like any entry, they follow all that their device has applied, which is the gateway's whole cache.
-Each later edit of a tablet that shows one follows it. An archive's repairs have always done that, but the guarantees said that relayed data creates no dependency. That sentence now has an exception.
+**Cause.** The first version of [derived repairs](../../decisions/derived-repairs.md) let a gateway write repairs. Like any entry, they followed all that their device had applied, which is the gateway's whole cache.
+So did each later edit of a tablet that showed one, although relayed data must create no dependency.
 
-**Open.** It ends when the mate meets the gateway or an archive. Neither remedy was built:
+**A wrong turn.** The seed was first put down to the checker, which knew no entry of a gateway. Recording those made it excuse the stall, and the guarantee got an exception. Both were reverted.
 
-| Remedy | Drawback |
-|---|---|
-| A gateway's repair depends only on the heads of the boards that it has read. `apply_commits` must then add its dot to the gateway's dependencies, and not replace them. | It still follows the gateway's earlier repairs, on any board. So it needs a writer for each group of boards, or remains partial. |
-| A gateway writes no repair, and tablets publish for it as for a device without boards. | It restores the sentence. But all live tablets of a gateway publish at once, so `tablets_repeat_repairs` fails unless the gateway picks one of them. |
+**Fix.** A gateway writes no repair, and tablets publish for it. Giving its repair only the heads of the task's boards would not do: it still follows the gateway's earlier repairs, on any board.
 
-**Test.** `progress/gateway_repair_blocks_unrelated_edit`, an expected failure. The simulator's checker excuses it, since it [knows those repairs](../../decisions/changed-tests-0.8-repairs.md).
-It does not know their predecessors, and `fleet run` records none of them, so either can report such a stall as undelivered.
+**Cost.** With 200 holders, 1,273 repair entries in place of 864, and 2,109 pending hours in place of 464. 0.7.0 has 8,300 and 3,189.
+
+**Test.** `progress/gateway_repair_blocks_unrelated_edit`, and that seed with the unchanged checker.
