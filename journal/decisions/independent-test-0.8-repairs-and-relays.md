@@ -39,7 +39,8 @@ The schedules also had three checks that are stricter than the promises. They fa
 
 - A peer with fewer boards differs after a meeting (41). The six that were repeated on 0.7.0 fail there too. The final states agree.
 - One pair with equal boards differs after a meeting, and one restored tablet differs from its backup. Both do so on 0.7.0 too.
-- **Not traced:** tablets with equal boards and transactions list different conflicts after a meeting (8). Of the six that were repeated, three do so only on 0.8. In two of those, the same lost move is listed under another board.
+- Tablets with equal boards and transactions list different conflicts after a meeting (8). Of the six that were repeated, three do so only on 0.8. In two of those, the same lost move is listed under another board.
+  That is an [open bug of 0.8](../bugs/0.8/derived-conflicts-depend-on-arrival-order.md). The three that also fail on 0.7.0 are **not traced**.
 
 ## Changed tests
 
