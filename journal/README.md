@@ -68,7 +68,7 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [delivery-limits](decisions/delivery-limits.md) | Three open stalls cannot be fixed without breaking another promise, and are now stated limits. The argument for a fourth does not cover its test. |
 | [delta-codec](decisions/delta-codec.md) | Deltas keep whole slots and code them at assembly. They take 1 to 3% fewer bytes than transfers, 15% fewer in a burst, and a fifth of their CPU there. The targets of 10% and 120 ms are missed. |
 | [deltas](decisions/deltas.md) | Behind `--epochs`, a tablet catches up and joins by epoch deltas. They take 0.7.0's bytes and half of its archive CPU in a burst of 32. What must precede the default is at the end. |
-| [derived-repairs](decisions/derived-repairs.md) | A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a conflict has 2.8 repairs, not 30. A gateway's repairs add dependencies. |
+| [derived-repairs](decisions/derived-repairs.md) | A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a fleet writes 1,273 repair entries, not 8,300. Repairs by gateways saved a further third, but broke a guarantee, and were undone. |
 | [device-indexes](decisions/device-indexes.md) | Device indexes after a rollback |
 | [device-reports](decisions/device-reports.md) | What an archive knows about each device. The arrival rows **superseded** by headquarters-timings. |
 | [discovery](decisions/discovery.md) | Whom to dial in a camp. |
@@ -93,11 +93,13 @@ One entry per design decision: the problem, the options with their numbers, and 
 | [import-layer](decisions/import-layer.md) | Reads hide an import behind an earlier create. |
 | [independent-reading-0.7](decisions/independent-reading-0.7.md) | Three arguments hold, each under a named promise. The others do not cover their cases, which stay open bugs. One case had been overwritten, and is restored. |
 | [independent-test-0.8-leaks-and-attachments](decisions/independent-test-0.8-leaks-and-attachments.md) | Real nodes showed one leak, one new loss, six gaps in the safety of attachments and an export that overwrote any file. Offers held. The checker's corrections hide no engine fault that I could find. |
+| [independent-test-0.8-repairs-and-relays](decisions/independent-test-0.8-repairs-and-relays.md) | Six finds on real nodes. Five are fixed, and the allowance can still be exceeded. No run lost an acknowledged transaction, showed part of one, or broke the order of transactions. |
 | [item-check](decisions/item-check.md) | Checking a task in every read during a conflict. |
 | [items-and-repair](decisions/items-and-repair.md) | Slots, counters, and the repair of concurrent moves. Incarnations and hidden values **superseded** by move-rules. |
 | [landing-0.7-limits](decisions/landing-0.7-limits.md) | Twenty of 33 open cases pass. Independent tests of the fixes undid two of them: derived board ids, and barriers. |
 | [landing-0.7-speed](decisions/landing-0.7-speed.md) | The failures of CI and their causes, what the independent tests found, and what was undone. |
 | [landing-0.7](decisions/landing-0.7.md) | Each group of fixes had an independent test on real nodes before it landed. Eleven faults came from the fixes themselves, and two fixes were undone. |
+| [landing-0.8](decisions/landing-0.8.md) | What is on, what is off, what the checks found, and what comes next. The main job was not measured at full size. |
 | [larger-fleets](decisions/larger-fleets.md) | Bytes per transaction with 40,000 tablets. |
 | [lexicon](decisions/lexicon.md) | An archive counts the fleet's words, and devices keep that lexicon for their text models. It saves 5% of an `uneven` catch-up and 1% on `reference`, and costs up to 446 kB once. |
 | [limits-0.7](decisions/limits-0.7.md) | A status, a catch-up and a relay stay within their bounds at three to ten times the sizes at which 0.6.0 failed. Reads of an item with a million changes do not. |
@@ -444,7 +446,7 @@ Each has a file of its own.
 - [A derived repair differed between holders, or was taken back](bugs/0.8/derived-repair-differs-or-regresses.md)
 - [Exports and backups replace files that are not their own](bugs/0.8/exports-replace-foreign-files.md)
 - [A tablet whose archive fails queues again at the other](bugs/0.8/failover-queues-again.md)
-- [A gateway's repair makes edits follow all that it caches](bugs/0.8/gateway-repair-adds-dependencies.md)
+- [A gateway's repair made edits follow all that it cached](bugs/0.8/gateway-repair-adds-dependencies.md)
 - [An import published restricted data](bugs/0.8/import-publishes-restricted-data.md)
 - [Forked processes shared keys, and a revocation missed its device](bugs/0.8/keys-and-revocations-miss-their-device.md)
 - [A newcomer holds back its camp's edits in an outage](bugs/0.8/newcomer-blocked-in-outage.md)

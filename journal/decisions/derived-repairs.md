@@ -1,6 +1,6 @@
 # Derive repairs, and publish them on demand
 
-> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a fleet writes 1,273 repair entries, not 8,300. Repairs by gateways saved a further third, but [broke a guarantee](../bugs/0.8/gateway-repair-adds-dependencies.md), and were undone.
+> A tablet shows a repair without an entry, and writes one only when another device needs it. With 200 holders a fleet writes 1,273 repair entries, not 8,300. Repairs by gateways saved a further third, but broke a guarantee, and were undone.
 
 ## Problem
 
