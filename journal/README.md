@@ -443,6 +443,7 @@ Each has a file of its own.
 - [Attachments were lost, or counted as safe](bugs/0.8/attachments-lost-or-miscounted.md)
 - [The checker expected deliveries that a relay could not make](bugs/0.8/checker-overestimates-small-relays.md)
 - [A new relay lacks the demand of a tablet that has met it](bugs/0.8/demand-lost-with-rejected-base.md)
+- [Tablets with equal boards list different lost moves after a meeting](bugs/0.8/derived-conflicts-depend-on-arrival-order.md)
 - [A derived repair differed between holders, or was taken back](bugs/0.8/derived-repair-differs-or-regresses.md)
 - [Exports and backups replace files that are not their own](bugs/0.8/exports-replace-foreign-files.md)
 - [A tablet whose archive fails queues again at the other](bugs/0.8/failover-queues-again.md)

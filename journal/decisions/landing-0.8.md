@@ -21,9 +21,23 @@
   Both are undone.
 - **The allowance can be overdrawn** by what is in flight. A `byte_limit` in the request would bound that, but it truncates the oldest history, so a demand would no longer be served whole. It needs a limit that ends the response instead.
 
+## Failures of CI before the last engine change
+
+The first full run was on 2e0daf5c, at a load of up to 170.
+
+| failure | cause |
+|---|---|
+| Audit `round-trip-over-gateway` | [A demand was lost with a rejected base](../bugs/0.8/demand-lost-with-rejected-base.md). Fixed. |
+| `upgraded_archive_lacks_logged_lost_move`, in 16 of 16 repeats | Derived repairs. Fixed before the run ended. |
+| `a_repair_that_precedes_a_second_request_is_archived_in_the_same_meeting` | Derived repairs had removed its trigger, which is restored. |
+| Three tests that exported two devices' bundles to one path | The new refusal. They use two paths. |
+| Five cases that mount over `/dev/shm`, and in the next run the bindings' virtual environment | The target directory was under `/dev/shm`, and was then moved. |
+| Console: "Edit follows its task when an earlier item takes over the id" timed out | **Not traced.** The form never showed "The item changed". The test passed three repeats on that binary, and three on 0.7.0's. Its failure should print the form's message. |
+
 ## Next
 
-1. The list "Before the default changes" of [deltas](deltas.md#before-the-default-changes), beginning with the assembly's CPU and the versions' memory.
+1. **A regression in plain use:** [derived repairs can omit a lost move](../bugs/0.8/derived-conflicts-depend-on-arrival-order.md) from a tablet's conflicts until it meets an archive. It was traced after the engine was frozen.
+   Then the list "Before the default changes" of [deltas](deltas.md#before-the-default-changes), beginning with the assembly's CPU and the versions' memory.
 2. `live_crew_mates_download_same_backlog` and `crew_mate_lacks_unchanged_board`, once crews pass deltas on.
 3. Repeat the simulations of relaying on this code, with the default allowance. Only about 2,000 seeds have run on it, of the 5,000 for each campaign.
 4. Run the mutants of deltas, repairs and relaying.
