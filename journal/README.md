@@ -442,6 +442,7 @@ Each has a file of its own.
 - [An attachment's file name was its field name](bugs/0.8/attachment-name-is-field-name.md)
 - [Attachments were lost, or counted as safe](bugs/0.8/attachments-lost-or-miscounted.md)
 - [The checker expected deliveries that a relay could not make](bugs/0.8/checker-overestimates-small-relays.md)
+- [A closing in the second of a join through a gateway can keep the board](bugs/0.8/closing-in-second-of-join-keeps-board.md)
 - [A new relay lacks the demand of a tablet that has met it](bugs/0.8/demand-lost-with-rejected-base.md)
 - [Tablets with equal boards list different lost moves after a meeting](bugs/0.8/derived-conflicts-depend-on-arrival-order.md)
 - [A derived repair differed between holders, or was taken back](bugs/0.8/derived-repair-differs-or-regresses.md)

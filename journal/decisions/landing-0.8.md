@@ -34,6 +34,8 @@ The first full run was on 2e0daf5c, at a load of up to 170.
 | Five cases that mount over `/dev/shm`, and in the next run the bindings' virtual environment | The target directory was under `/dev/shm`, and was then moved. |
 | Console: "Edit follows its task when an earlier item takes over the id" timed out | **Not traced.** The form never showed "The item changed". The test passed three repeats on that binary, and three on 0.7.0's. Its failure should print the form's message. |
 
+After the last engine change, one CLI test failed once by [a race that 0.7.0 has too](../bugs/0.8/closing-in-second-of-join-keeps-board.md).
+
 ## Next
 
 1. **A regression in plain use:** [derived repairs can omit a lost move](../bugs/0.8/derived-conflicts-depend-on-arrival-order.md) from a tablet's conflicts until it meets an archive. It was traced after the engine was frozen.
