@@ -12,3 +12,5 @@
 | `damaged_tablet_answers_like_twin` | Seeds 0 to 2 run again, beside 10 and 11 | They had been dropped without a reason. |
 | The audit's check of the logs | A report of a damaged store is allowed only from an injected damage until 10 s after the next rebuild | It had been allowed for the node's whole run. |
 | `foreign_reply_discards_gateway_board`, `a_bundle_replaces_the_damaged_copy_of_an_archive_that_it_adds_again` | Each device exports to a path of its own | An export no longer replaces another device's bundle. Triggers and assertions are unchanged. |
+
+An independent reading found `foreign_reply_discards_gateway_board` as strict as before. [The other changes](independent-test-0.8-leaks-and-attachments.md#the-changed-tests) were checked earlier.

@@ -43,6 +43,8 @@ After the last engine change, one CLI test failed once by [a race that 0.7.0 has
 2. `live_crew_mates_download_same_backlog` and `crew_mate_lacks_unchanged_board`, once crews pass deltas on.
 3. Repeat the simulations of relaying on this code, with the default allowance. Only about 2,000 seeds have run on it, of the 5,000 for each campaign.
 4. Run the mutants of deltas, repairs and relaying.
-5. The reservations of the two independent tests: the checker demands no progress through a full relay, and `a_snapshot_with_a_lost_version_is_not_shown_after_its_notice` may not test its notice.
+5. **Missing measurements:** the table of where the main job's time goes, with derived repairs and demands on. The gain of demands by themselves, since their runs include derived repairs.
+6. **Still to delete,** once deltas are the default: state transfers, their groups and their codec. With relays that serve state, examine `RelayFloor`, `Truncated`, the backlog rules and the lag rules again.
+7. The reservations of the two independent tests: the checker demands no progress through a full relay, and `a_snapshot_with_a_lost_version_is_not_shown_after_its_notice` may not test its notice.
 
 **Builds limit parallel work.** With eight checkouts on 32 cores, one build of the core took up to 12 minutes. `-p CRATE` changes the features, and so builds the core again. A target directory under `/dev/shm` fails the five cases that mount over that path.

@@ -59,9 +59,9 @@ pub struct Tuning {
     pub max_alert_count: usize,
     /// A blocked tablet asks for a bundle after this many rounds without progress.
     pub max_stalled_round_count: u8,
-    /// Whether archives seal epochs, and tablets catch up by their deltas. That takes an archive a tenth of the CPU time of a state
-    /// transfer. It is off until deltas have beaten transfers at full size and have withstood an independent test on real nodes
-    /// (journal/decisions/epochs.md). Until then, turn it on only to test or to measure, and on all devices.
+    /// Whether archives seal epochs, and tablets catch up by their deltas. With 32 tablets, that took an archive half of the CPU time of state
+    /// transfers, and 2.3 GB in place of 1.8. It is off until deltas have beaten transfers at full size and have withstood an independent test on real nodes
+    /// (journal/decisions/deltas.md). Until then, turn it on only to test or to measure, and on all devices.
     pub uses_epochs: bool,
     /// The sealer holds the slices of about this many entries at a time. It scans the entries of a longer epoch repeatedly.
     pub max_sealed_batch_count: u64,
